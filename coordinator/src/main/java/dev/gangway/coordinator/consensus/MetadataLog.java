@@ -1,0 +1,45 @@
+package dev.gangway.coordinator.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consensus log of the coordinators. Every method and callback runs on the coordinator's event loop. An
+ * implementation keeps a replica whose disk may be old or empty from voting until it has caught up.
+ */
+public interface MetadataLog {
+    void start(StateMachine stateMachine);
+
+    /**
+     * Proposes {@code command}; only the leader may. Commands are applied in proposal order. Each is applied at most
+     * once, and is applied unless leadership is lost first, which {@link StateMachine#onLeadershipChange} reports.
+     */
+    void append(byte[] command);
+
+    /** Asks another replica to lead. Best effort. */
+    void transferLeadership();
+
+    /** The node ids of the replicas that are reachable and caught up, this one included. Valid on the leader. */
+    List<String> getHealthyReplicas();
+
+    /** Why this replica is not yet a voter, such as the peers it waits for; null once it is. */
+    @Nullable
+    String getRecoveryStatus();
+
+    /** The deterministic state that the log replicates. */
+    interface StateMachine {
+        void apply(byte[] command);
+
+        byte[] takeSnapshot();
+
+        /** Replaces the whole state. */
+        void restoreSnapshot(byte[] snapshot);
+
+        /**
+         * {@code leading} becomes true only after every earlier committed command has been applied.
+         *
+         * @param leaderId the leader's node id, if known
+         */
+        void onLeadershipChange(boolean leading, @Nullable String leaderId);
+    }
+}

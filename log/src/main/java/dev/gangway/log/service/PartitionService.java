@@ -1,0 +1,76 @@
+package dev.gangway.log.service;
+
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the Kafka endpoint needs from the log node. Every method and callback runs on the node's event loop; a callback
+ * runs exactly once, possibly inside the call.
+ */
+public interface PartitionService {
+    /** Null until the first assignment arrives. */
+    @Nullable
+    LogTopology getTopology();
+
+    /**
+     * Appends one record batch of a producer to an input topic, and answers once a majority has synced it. The caller has
+     * validated structure and checksum, and passes ownership of {@code batch}. The service checks the sequence number,
+     * and sets offset, append time, flags and checksum. Batches passed during one event loop task share a log entry.
+     *
+     * @param connectionId identifies the producer if the batch has no producer id
+     */
+    void produce(long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback);
+
+    /**
+     * Reports the end of a connection that has produced.
+     *
+     * @param orderly whether the client closed it with no request unanswered
+     */
+    void closeProducerConnection(long connectionId, boolean orderly);
+
+    /** The visible offsets of a partition. */
+    OffsetRange getOffsetRange(int topicId, int partition);
+
+    /**
+     * Reads visible batches, from the one that contains {@code offset}. Only the first batch may exceed {@code maxBytes}.
+     * Never waits for new data.
+     */
+    void read(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback);
+
+    /** Finds the first visible batch with a timestamp of at least {@code timestampMs}. */
+    void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback);
+
+    /** {@code listener} receives a shard id whenever that shard's visible data or leadership has changed. */
+    void setShardListener(IntConsumer listener);
+
+    /** Sends a request with a new request id to the coordinator; replies {@code UNAVAILABLE} after a timeout. */
+    void requestCoordinator(
+            java.util.function.LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
+
+    enum Status {
+        OK,
+        UNKNOWN_PARTITION,
+        /** Retriable: this node is not, or not yet, the serving leader. */
+        NOT_LEADER,
+        /** Retriable: input has used its share of the disk. */
+        NO_SPACE,
+        OUT_OF_ORDER_SEQUENCE,
+        STALE_PRODUCER_EPOCH,
+        OFFSET_OUT_OF_RANGE
+    }
+
+    record ProduceResult(Status status, long baseOffset, long appendTimeMs) {}
+
+    record OffsetRange(Status status, long startOffset, long endOffset) {}
+
+    /** The callee owns {@code batches}, which is empty unless the status is OK. */
+    record ReadResult(Status status, ByteBuf batches) {}
+
+    /** Offset and timestamp are -1 if no such batch exists. */
+    record TimestampResult(Status status, long offset, long timestampMs) {}
+}

@@ -1,0 +1,10 @@
+package dev.gangway.protocol.cluster;
+
+/**
+ * What one job still needs of one topic. Retention deletes nothing that a pin covers. A changelog has no other
+ * retention: whatever its pin does not cover is deleted.
+ *
+ * @param offsets for an input topic, the first needed offset of each partition; empty for a changelog
+ * @param afterTimestampMs for a changelog, batches with a larger timestamp are needed
+ */
+public record RetentionPin(String jobName, int topicId, long[] offsets, long afterTimestampMs) {}

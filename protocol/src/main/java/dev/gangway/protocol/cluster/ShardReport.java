@@ -1,0 +1,33 @@
+package dev.gangway.protocol.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's view of its shard.
+ *
+ * @param leaderEpoch the newest leader epoch that the replica has accepted
+ * @param stalledMs how long the replica's oldest unfinished write, replication or election has waited; 0 if none
+ * @param fencedAttempt the attempt of the newest fence that a majority has synced; reported by the leader
+ * @param visibleEpoch consumers see every row of the job up to this epoch; reported by the leader
+ * @param detail for {@code cluster status}: what the replica waits for, or its error
+ */
+public record ShardReport(
+        int shardId,
+        long leaderEpoch,
+        State state,
+        long stalledMs,
+        long fencedAttempt,
+        long visibleEpoch,
+        long sizeBytes,
+        @Nullable String detail) {
+    public enum State {
+        /** May have lost data; does not vote or serve. */
+        RECOVERING,
+        /** Healthy and not the serving leader. */
+        FOLLOWING,
+        /** Healthy, elected and serving. */
+        LEADING,
+        /** Its disk returns errors. */
+        FAILED
+    }
+}

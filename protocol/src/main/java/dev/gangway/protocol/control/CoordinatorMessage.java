@@ -1,0 +1,91 @@
+package dev.gangway.protocol.control;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.runtime.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages from a coordinator to a worker or log node. All are idempotent. */
+public sealed interface CoordinatorMessage {
+    MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
+            1,
+            List.of(
+                    NotLeader.class,
+                    Heartbeat.class,
+                    Topology.class,
+                    LogAssignment.class,
+                    Committed.class,
+                    Prepare.class,
+                    Start.class,
+                    CloseEpoch.class,
+                    Abort.class,
+                    Preload.class,
+                    Reply.class));
+
+    /** Ends the session. */
+    record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
+
+    /** Keeps an otherwise silent session open. */
+    record Heartbeat(long wallClockMs) implements CoordinatorMessage {}
+
+    /** To workers, at registration and on each change. */
+    record Topology(LogTopology topology) implements CoordinatorMessage {}
+
+    /**
+     * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.
+     * It reflects every commit that the coordinator has applied. A shard that it does not list is deleted.
+     */
+    record LogAssignment(LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins)
+            implements CoordinatorMessage {}
+
+    /** To log nodes, after each commit. */
+    record Committed(JobCommit commit) implements CoordinatorMessage {}
+
+    /** Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned. */
+    record Prepare(Deployment deployment) implements CoordinatorMessage {}
+
+    /** Phase two: every worker has prepared. */
+    record Start(long attempt) implements CoordinatorMessage {}
+
+    /**
+     * Tells the sources to end every epoch up to {@code epoch}, and names the last commit. Sent once per epoch interval
+     * while fewer than {@link #MAX_UNCOMMITTED_EPOCHS} are closed and uncommitted.
+     */
+    record CloseEpoch(long attempt, long epoch, long committedEpoch) implements CoordinatorMessage {
+        public static final int MAX_UNCOMMITTED_EPOCHS = 4;
+    }
+
+    /** Stops the tasks of {@code attempt}, and of older attempts of its job, and frees their state unless it is kept. */
+    record Abort(long attempt, boolean keepState) implements CoordinatorMessage {}
+
+    /**
+     * Makes the worker follow the committed changelog of key groups that it does not own, before a planned move or as a
+     * standby. Replaces the job's earlier preload; one with no key groups ends it.
+     *
+     * @param deployment the running attempt
+     */
+    record Preload(long preloadId, Deployment deployment, List<PreloadedKeyGroup> keyGroups)
+            implements CoordinatorMessage {}
+
+    record PreloadedKeyGroup(int loopIndex, int stageId, int keyGroup) {}
+
+    /**
+     * Answers a request of a log node.
+     *
+     * @param offsets the result of {@link NodeMessage.FetchOffsets}; otherwise empty
+     */
+    record Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets)
+            implements CoordinatorMessage {
+        public enum Status {
+            OK,
+            ALREADY_EXISTS,
+            NOT_FOUND,
+            INVALID,
+            UNAVAILABLE
+        }
+    }
+}

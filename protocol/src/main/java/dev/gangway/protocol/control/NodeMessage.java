@@ -1,0 +1,143 @@
+package dev.gangway.protocol.control;
+
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.wire.MessageCodec;
+import dev.gangway.runtime.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Messages from a worker or log node to the active coordinator. A session begins with a registration. */
+public sealed interface NodeMessage {
+    MessageCodec<NodeMessage> CODEC = new MessageCodec<>(
+            1,
+            List.of(
+                    RegisterWorker.class,
+                    RegisterLogNode.class,
+                    WorkerHeartbeat.class,
+                    LogHeartbeat.class,
+                    Prepared.class,
+                    EpochPrepared.class,
+                    AttemptFailed.class,
+                    Preloaded.class,
+                    CreateTopic.class,
+                    CommitOffsets.class,
+                    FetchOffsets.class,
+                    DeleteTopic.class));
+
+    /**
+     * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
+     *
+     * @param incarnation random for each process start
+     * @param loopAddresses the shuffle address of each data loop
+     * @param attempts the attempts that the worker holds; the coordinator aborts the outdated ones
+     */
+    record RegisterWorker(
+            String nodeId,
+            long incarnation,
+            String host,
+            int slotCount,
+            List<Address> loopAddresses,
+            long memoryLimitBytes,
+            List<Long> attempts)
+            implements NodeMessage {}
+
+    /**
+     * Opens a log node's session.
+     *
+     * @param clusterId stored in the data directory; null if it is empty. A different cluster refuses the node
+     */
+    record RegisterLogNode(
+            String nodeId,
+            long incarnation,
+            String host,
+            Address address,
+            Address kafkaAddress,
+            @Nullable String clusterId)
+            implements NodeMessage {}
+
+    /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
+    record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}
+
+    /**
+     * The oldest epoch that a member has not prepared.
+     *
+     * @param stalledMs how long the member has made no progress on it
+     * @param waitingFor the worker or log node ids that it waits for; empty if it is busy itself
+     * @param restoring whether it is still reading state from the changelog
+     * @param metrics present about once a second
+     */
+    record MemberProgress(
+            long attempt,
+            int memberIndex,
+            long epoch,
+            long stalledMs,
+            List<String> waitingFor,
+            boolean restoring,
+            @Nullable MemberMetrics metrics) {}
+
+    /**
+     * Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, and at once when a state or a fence changes.
+     *
+     * @param unreachablePeers log nodes that do not answer this one
+     */
+    record LogHeartbeat(
+            long wallClockMs,
+            long freeDiskBytes,
+            long totalDiskBytes,
+            List<ShardReport> shards,
+            List<String> unreachablePeers)
+            implements NodeMessage {}
+
+    /** All members of this worker are ready for {@link CoordinatorMessage.Start}. No task has run. */
+    record Prepared(long attempt) implements NodeMessage {}
+
+    /**
+     * The member's rows and changelog blocks of {@code epoch}, and of all earlier epochs, are durable. After a new
+     * registration the worker repeats the reports of all epochs that it does not know to be committed, in order. The
+     * coordinator commits an epoch that every member has reported, and may skip to the newest such epoch if it keeps
+     * the newest checkpoint of each partition.
+     *
+     * @param watermark equal for all members
+     * @param checkpoints of some of its partitions; of all in an attempt's first epoch
+     * @param emitPositions all of its window key groups that are behind {@code watermark}
+     */
+    record EpochPrepared(
+            long attempt,
+            int memberIndex,
+            long epoch,
+            long watermark,
+            List<SourceCheckpoint> checkpoints,
+            List<EmitPosition> emitPositions)
+            implements NodeMessage {}
+
+    /**
+     * The worker cannot continue {@code attempt}.
+     *
+     * @param peer the worker whose connection broke, if that is the cause
+     * @param fatal true if a restart would fail again, so the job becomes FAILED until it is resumed
+     */
+    record AttemptFailed(
+            long attempt, String reason, @Nullable String peer, boolean fatal) implements NodeMessage {}
+
+    /** Every key group of the {@link CoordinatorMessage.Preload} with {@code preloadId} has caught up. */
+    record Preloaded(long jobId, long preloadId) implements NodeMessage {}
+
+    /** From a Kafka admin client. Negative retention values select the defaults. */
+    record CreateTopic(
+            long requestId,
+            String name,
+            int partitionCount,
+            long retentionMs,
+            long retentionBytes,
+            boolean validateOnly)
+            implements NodeMessage {}
+
+    record DeleteTopic(long requestId, String name) implements NodeMessage {}
+
+    record CommitOffsets(long requestId, String consumerGroup, List<ConsumerOffset> offsets) implements NodeMessage {}
+
+    record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}
+}

@@ -1,0 +1,92 @@
+package dev.gangway.protocol.job;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated job file with every default applied.
+ *
+ * <p>Keyed stages are identified by a stage id that is stable across updates: {@link #DEDUPLICATE_STAGE_ID}, or {@link
+ * Window#stageId()}.
+ *
+ * @param maxParallelism the number of key groups, and of partitions of each output topic
+ */
+public record JobSpec(
+        String name,
+        int parallelism,
+        int minParallelism,
+        int maxParallelism,
+        Source source,
+        @Nullable Deduplicate deduplicate,
+        List<Window> windows,
+        String exceptionsTopic) {
+    public static final int DEDUPLICATE_STAGE_ID = 0;
+    public static final int MAX_STAGE_ID = 254;
+    public static final int MAX_KEY_GROUPS = 4096;
+
+    /** The source stage plus the keyed stages. A job takes {@code parallelism} slots for each. */
+    public int countStages() {
+        return 1 + (deduplicate == null ? 0 : 1) + windows.size();
+    }
+
+    public enum Format {
+        AVRO,
+        JSON
+    }
+
+    public enum Mode {
+        LIVE,
+        BACKFILL
+    }
+
+    public enum Emit {
+        ON_EVENT,
+        EVERY_WINDOW
+    }
+
+    /**
+     * The source stage.
+     *
+     * @param schema the text of the Avro schema; null for JSON
+     * @param startFromMs an append time, {@link #EARLIEST} or {@link #LATEST}
+     */
+    public record Source(
+            String topic,
+            Format format,
+            @Nullable String schema,
+            String eventTimeField,
+            long maxOutOfOrdernessMs,
+            long maxClockSkewMs,
+            long producerTimeoutMs,
+            long failoverTimeoutMs,
+            Mode mode,
+            long startFromMs) {
+        public static final long EARLIEST = Long.MIN_VALUE;
+        public static final long LATEST = Long.MAX_VALUE;
+    }
+
+    /** The deduplication stage. Without {@code outputTopic} it writes no unique rows. */
+    public record Deduplicate(
+            String keyField, long retentionMs, @Nullable String outputTopic) {}
+
+    /**
+     * One window stage.
+     *
+     * @param stageId from 1, in file order at submission; an update keeps the ids of the stages that remain
+     * @param sizesMs in file order, which is the order of the count fields
+     * @param countFields the output field name of each size, such as {@code count_10s}
+     */
+    public record Window(
+            int stageId,
+            String keyField,
+            List<Long> sizesMs,
+            List<String> countFields,
+            long slideMs,
+            Emit emit,
+            String outputTopic) {
+        public long findLargestSizeMs() {
+            return Collections.max(sizesMs);
+        }
+    }
+}

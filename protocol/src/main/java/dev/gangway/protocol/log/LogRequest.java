@@ -1,0 +1,71 @@
+package dev.gangway.protocol.log;
+
+import dev.gangway.protocol.wire.MessageCodec;
+import java.util.List;
+
+/** Requests from a worker to a shard's leader. Responses may arrive in any order. */
+public sealed interface LogRequest {
+    /** Log nodes share their port with replication, whose frames begin with a version of at least 128. */
+    MessageCodec<LogRequest> CODEC =
+            new MessageCodec<>(1, List.of(Append.class, FetchInput.class, FetchChangelog.class, ResolveOffsets.class));
+
+    long requestId();
+
+    /**
+     * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record
+     * batch for each element of {@code topicIds} and {@code partitions}, in order; a partition may repeat. The log
+     * assigns offsets and keeps the batches' timestamps. A leader that has not yet fenced {@code attempt} waits for it.
+     *
+     * @param sequence counts from 0 for each (shard, attempt, memberIndex). A repeated sequence is acknowledged, once
+     *     durable, without a second append; one after a gap gets {@code RETRY}
+     */
+    record Append(
+            long requestId,
+            int shardId,
+            long attempt,
+            long epoch,
+            int memberIndex,
+            long sequence,
+            int[] topicIds,
+            int[] partitions)
+            implements LogRequest {}
+
+    /**
+     * Reads partitions of one input shard. Answered at once with whatever is durable. While such requests arrive, the
+     * leader advances the shard's replicated clock every few milliseconds.
+     *
+     * @param topologyVersion a node with an older topology answers {@code RETRY}
+     */
+    record FetchInput(long requestId, int shardId, int topicId, long topologyVersion, List<InputPosition> positions)
+            implements LogRequest {}
+
+    /**
+     * A reader's position.
+     *
+     * @param offset the response starts with the batch that contains it
+     * @param clockMs the reader has seen the log events up to this time
+     * @param maxBytes exceeded only by a single batch
+     */
+    record InputPosition(int partition, long offset, long clockMs, int maxBytes) {}
+
+    /**
+     * Reads the committed batches of one changelog partition whose timestamp is above {@code afterTimestampMs}.
+     * Timestamps increase strictly within a partition. Waits until the shard has fenced {@code attempt} or a later one,
+     * and {@code epoch} is visible. Gets {@code OUT_OF_RANGE} if retention has deleted such a batch.
+     */
+    record FetchChangelog(
+            long requestId,
+            int shardId,
+            int topicId,
+            int partition,
+            long attempt,
+            long epoch,
+            long afterTimestampMs,
+            int maxBytes)
+            implements LogRequest {}
+
+    /** Finds the first offset with an append time of at least {@code timestampMs}, or else the end offset. */
+    record ResolveOffsets(
+            long requestId, int shardId, int topicId, long topologyVersion, int[] partitions, long timestampMs)
+            implements LogRequest {}
+}

@@ -1,0 +1,47 @@
+package dev.gangway.protocol.log;
+
+import dev.gangway.protocol.wire.MessageCodec;
+import java.util.List;
+
+/** Responses to {@link LogRequest}. A leader answers {@code RETRY} rather than hold a read for more than a second. */
+public sealed interface LogResponse {
+    MessageCodec<LogResponse> CODEC =
+            new MessageCodec<>(1, List.of(Failure.class, Appended.class, Input.class, Changelog.class, Offsets.class));
+
+    long requestId();
+
+    record Failure(long requestId, Code code, String detail) implements LogResponse {}
+
+    enum Code {
+        /** Not the serving leader, or temporarily unable. */
+        RETRY,
+        /** A later attempt has fenced the writer. */
+        FENCED,
+        /** The requested data no longer exists. */
+        OUT_OF_RANGE
+    }
+
+    record Appended(long requestId) implements LogResponse {}
+
+    /** The payload holds the record batches of each element of {@code partitions}, in the order of the request. */
+    record Input(long requestId, List<InputPartition> partitions) implements LogResponse {}
+
+    /**
+     * One partition's part of {@link Input}.
+     *
+     * @param clockMs every later batch has at least this append time, and every later log event a larger time. It is at
+     *     least the append time of the last returned batch
+     * @param events the log events after the request's clock and up to {@code clockMs}, in order
+     */
+    record InputPartition(int partition, int byteCount, long clockMs, long endOffset, List<LogEvent> events) {}
+
+    /**
+     * The payload holds whole record batches.
+     *
+     * @param complete whether no visible batch follows them
+     */
+    record Changelog(long requestId, boolean complete) implements LogResponse {}
+
+    /** In the order of the request's partitions. */
+    record Offsets(long requestId, long[] offsets, long[] endOffsets) implements LogResponse {}
+}

@@ -1,0 +1,49 @@
+package dev.gangway.protocol.log;
+
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+
+/** The header of a Kafka record batch (magic 2), which is the stored format of every partition. */
+public final class RecordBatches {
+    public static final int BASE_OFFSET_OFFSET = 0;
+    public static final int LENGTH_OFFSET = 8;
+    public static final int LEADER_EPOCH_OFFSET = 12;
+    public static final int MAGIC_OFFSET = 16;
+    public static final int CRC_OFFSET = 17;
+    public static final int ATTRIBUTES_OFFSET = 21;
+    public static final int LAST_OFFSET_DELTA_OFFSET = 23;
+    public static final int BASE_TIMESTAMP_OFFSET = 27;
+    public static final int MAX_TIMESTAMP_OFFSET = 35;
+    public static final int PRODUCER_ID_OFFSET = 43;
+    public static final int PRODUCER_EPOCH_OFFSET = 51;
+    public static final int BASE_SEQUENCE_OFFSET = 53;
+    public static final int RECORD_COUNT_OFFSET = 57;
+    public static final int HEADER_BYTES = 61;
+
+    /** The bytes that the length field does not count. */
+    public static final int LENGTH_PREFIX_BYTES = 12;
+
+    public static final byte MAGIC = 2;
+    public static final int COMPRESSION_MASK = 0x07;
+    public static final int LOG_APPEND_TIME_FLAG = 0x08;
+
+    /**
+     * An attribute bit that Kafka leaves unused. The leader sets it if the batch's producer has appended to every
+     * partition of the shard within the last 200 ms, which a producer with a slow sticky partitioner has not.
+     */
+    public static final int ALL_PARTITIONS_FLAG = 0x4000;
+
+    private RecordBatches() {}
+
+    /** The total size of the batch that starts at {@code index}. */
+    public static int getSize(ByteBuf buffer, int index) {
+        return LENGTH_PREFIX_BYTES + buffer.getInt(index + LENGTH_OFFSET);
+    }
+
+    /** The checksum that the batch at {@code index} must carry. */
+    public static int computeCrc(ByteBuf buffer, int index) {
+        CRC32C crc = new CRC32C();
+        crc.update(buffer.nioBuffer(index + ATTRIBUTES_OFFSET, getSize(buffer, index) - ATTRIBUTES_OFFSET));
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,19 @@
+package dev.gangway.runtime;
+
+/** A TCP endpoint. */
+public record Address(String host, int port) {
+    /** Parses {@code HOST:PORT}. */
+    public static Address parse(String text) {
+        int separatorIndex = text.lastIndexOf(':');
+        String portText = text.substring(separatorIndex + 1);
+        if (separatorIndex <= 0 || !portText.matches("[0-9]{1,5}") || Integer.parseInt(portText) > 65535) {
+            throw new IllegalArgumentException("address=" + text + " must have the form HOST:PORT");
+        }
+        return new Address(text.substring(0, separatorIndex), Integer.parseInt(portText));
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

@@ -1,0 +1,36 @@
+package dev.gangway.runtime;
+
+import io.netty.buffer.ByteBuf;
+
+/** One connection of a {@link Network}. */
+public interface Connection {
+    /**
+     * Takes ownership of {@code frame} and sends its readable bytes. Frames sent during one event loop task share one
+     * write. On a closed connection the frame is released and dropped.
+     */
+    void send(ByteBuf frame);
+
+    /** Bytes passed to {@link #send} that the operating system has not yet accepted. */
+    long getPendingBytes();
+
+    /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
+    void setReadEnabled(boolean enabled);
+
+    /** Idempotent. The listener receives no further callback, not even {@code onClose}. */
+    void close();
+
+    /** Whether the peer's certificate grants {@code role}. Always true without TLS. */
+    boolean hasRole(Role role);
+
+    /** Receives the events of one connection. */
+    interface Listener {
+        /**
+         * {@code frame} is released after the call; retain it to keep it. Throwing {@link MalformedFrameException}
+         * closes this connection only, and is followed by {@link #onClose}.
+         */
+        void onFrame(ByteBuf frame);
+
+        /** The peer closed the connection, or it failed. Called at most once. */
+        void onClose();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.gangway.runtime;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's data directory. Paths are relative and use {@code /}. Operations run off the event loop, and callbacks run
+ * on it, never inside the call. Mutations within one directory run in submission order; a read sees every write whose
+ * callback has run.
+ */
+public interface Disk {
+    /** Names of the entries of {@code directory}, sorted; empty if it does not exist. Blocks: for startup only. */
+    List<String> listDirectory(String directory) throws IOException;
+
+    /** Blocks: for startup only. */
+    long getFileSize(String path) throws IOException;
+
+    /** Reads up to {@code length} bytes; the caller releases the result. Blocks: for startup only. */
+    ByteBuf readBlocking(String path, long position, int length) throws IOException;
+
+    /** Reads exactly {@code length} bytes, or fails. */
+    void read(String path, long position, int length, ReadCallback callback);
+
+    /** Reads the given ranges into one buffer, in order, or fails. */
+    void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback);
+
+    /** Takes ownership of {@code data}. Creates the file and its directories if needed. Not durable until synced. */
+    void write(String path, long position, ByteBuf data, Callback callback);
+
+    /** Makes the earlier writes to {@code path}, and its directory entry, durable. */
+    void sync(String path, Callback callback);
+
+    /** Durably shortens the file. */
+    void truncate(String path, long size, Callback callback);
+
+    /** Atomically and durably replaces the whole file. Takes ownership of {@code data}. */
+    void replace(String path, ByteBuf data, Callback callback);
+
+    /** Durably deletes a file, or a directory with its content. A missing path is not an error. */
+    void delete(String path, Callback callback);
+
+    /** A recent reading; does not block. */
+    long getFreeBytes();
+
+    long getTotalBytes();
+
+    /** Completion of a mutation. */
+    interface Callback {
+        void onComplete(@Nullable IOException error);
+    }
+
+    /** Completion of a read. */
+    interface ReadCallback {
+        /** The callee owns {@code data}. */
+        void onData(ByteBuf data);
+
+        void onError(IOException error);
+    }
+}

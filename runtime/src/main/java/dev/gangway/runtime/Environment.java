@@ -1,0 +1,4 @@
+package dev.gangway.runtime;
+
+/** An event loop and the network that calls back on it. */
+public record Environment(EventLoop loop, Network network) {}

@@ -1,0 +1,32 @@
+package dev.gangway.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One thread with its clocks, timers and random source. All protocol state belongs to exactly one event loop. An
+ * exception that escapes a task or a callback is an invariant violation and ends the process.
+ */
+public interface EventLoop {
+    /** Monotonic time. Only differences are meaningful. */
+    long getNanoTime();
+
+    /** Wall-clock time in epoch milliseconds. It may jump in either direction. */
+    long getCurrentTimeMs();
+
+    /** Enqueues {@code task}. Tasks run in submission order. This is the only method that other threads may call. */
+    void execute(Runnable task);
+
+    /**
+     * Runs {@code task} once after {@code delayNs}. With a delay of 0 the loop polls I/O first, so a long computation
+     * yields by scheduling its next slice.
+     */
+    Timer schedule(long delayNs, Runnable task);
+
+    RandomGenerator getRandom();
+
+    /** A scheduled task. */
+    interface Timer {
+        /** Has no effect if the task has already run. */
+        void cancel();
+    }
+}

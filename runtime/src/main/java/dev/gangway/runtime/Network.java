@@ -1,0 +1,22 @@
+package dev.gangway.runtime;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Function;
+
+/**
+ * Ordered, reliable streams of frames. On the wire a frame has a 4-byte big-endian length prefix, as in the Kafka
+ * protocol. Every method and callback runs on the event loop that owns this instance, and no callback runs inside a
+ * call to this interface or to a {@link Connection}.
+ */
+public interface Network {
+    /** A longer frame closes its connection. */
+    int MAX_FRAME_BYTES = 64 << 20;
+
+    /** Accepts connections on {@code address}; {@code acceptor} returns the listener of each. */
+    void listen(Address address, Function<Connection, Connection.Listener> acceptor);
+
+    /** Returns at once. Frames are queued until the connection is open; a failure arrives as {@code onClose}. */
+    Connection connect(Address address, Connection.Listener listener);
+
+    ByteBufAllocator getAllocator();
+}

@@ -1,0 +1,10 @@
+package dev.gangway.runtime;
+
+/** A permission that a TLS certificate grants. */
+public enum Role {
+    PRODUCE,
+    CONSUME,
+    ADMIN,
+    /** A node of the cluster. Required on every internal port. */
+    NODE
+}
