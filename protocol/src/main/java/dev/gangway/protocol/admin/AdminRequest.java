@@ -1,0 +1,44 @@
+package dev.gangway.protocol.admin;
+
+import dev.gangway.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of {@link AdminService} that change the cluster. */
+public sealed interface AdminRequest {
+    /** Unique for each command of a user, and equal in its retries. */
+    String requestId();
+
+    record SubmitJob(String requestId, JobSpec spec) implements AdminRequest {}
+
+    /** The coordinator matches the windows of {@code spec} to the existing stages by output topic. */
+    record UpdateJob(String requestId, JobSpec spec) implements AdminRequest {}
+
+    record ChangeJob(String requestId, String name) implements AdminRequest {}
+
+    /**
+     * Creates an input topic. A null retention selects the default.
+     *
+     * @param retentionBytes for the whole topic; -1 limits it only by its share of the disk
+     */
+    record CreateTopic(
+            String requestId,
+            String name,
+            int partitionCount,
+            @Nullable Long retentionMs,
+            @Nullable Long retentionBytes,
+            @Nullable TopicSchema schema)
+            implements AdminRequest {}
+
+    /** A null value keeps the current one. Only an input topic accepts a schema. */
+    record AlterTopic(
+            String requestId,
+            String name,
+            @Nullable Long retentionMs,
+            @Nullable Long retentionBytes,
+            @Nullable TopicSchema schema)
+            implements AdminRequest {}
+
+    record DeleteTopic(String requestId, String name) implements AdminRequest {}
+
+    record ChangeNode(String requestId, String nodeId) implements AdminRequest {}
+}

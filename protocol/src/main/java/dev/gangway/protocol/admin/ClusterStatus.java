@@ -1,0 +1,22 @@
+package dev.gangway.protocol.admin;
+
+import java.util.List;
+
+/**
+ * The cluster as the active coordinator sees it.
+ *
+ * @param bootstrapServers the Kafka addresses of the log nodes, separated by commas
+ * @param totalSlots of the workers that are alive and neither drained nor excluded
+ * @param freeSlots what a new job can get
+ * @param nodes coordinators, then log nodes, then workers
+ */
+public record ClusterStatus(
+        String clusterId,
+        String leaderId,
+        String bootstrapServers,
+        int totalSlots,
+        int freeSlots,
+        int underReplicatedShardCount,
+        int unavailableShardCount,
+        List<NodeStatus> nodes,
+        List<ShardStatus> shards) {}

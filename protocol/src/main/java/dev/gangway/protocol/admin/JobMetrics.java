@@ -1,0 +1,38 @@
+package dev.gangway.protocol.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measurements of a job, summed over its members. Counters start at 0 with each attempt.
+ *
+ * @param inputLag records in the input topic that the job has not read
+ * @param watermarkLagMs the coordinator's wall clock minus the committed watermark; 0 for a backfill
+ * @param backpressureRatio the largest share of the last second in which a member's sources waited for credits
+ * @param busyRatio the largest share of the last second that a member spent in operators
+ * @param commitLatency from closing an epoch to its commit
+ * @param outputLatency from the previous visible watermark to the time at which an epoch's rows are visible: the
+ *     latency of the epoch's oldest possible row
+ * @param slowestWorker the worker that most often reported an epoch last, in the period of the latencies
+ */
+public record JobMetrics(
+        long onTimeCount,
+        long lateCount,
+        long expiredCount,
+        long futureCount,
+        long malformedCount,
+        long duplicateCount,
+        double recordsPerSecond,
+        long inputLag,
+        long watermarkLagMs,
+        long retainedIdCount,
+        long stateBytes,
+        double backpressureRatio,
+        double busyRatio,
+        long epochIntervalMs,
+        Latency commitLatency,
+        Latency outputLatency,
+        @Nullable String slowestWorker) {
+
+    /** Percentiles over the most recent epochs, a few seconds of them. */
+    public record Latency(double p50Ms, double p99Ms, double maxMs) {}
+}

@@ -1,0 +1,73 @@
+package dev.gangway.protocol.admin;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job.
+ *
+ * @param reason why the job is in {@code state}; empty if it runs at its full parallelism
+ * @param attempt 1 for the job's first task group, and one more for each restart
+ * @param committedWatermark every row up to it is visible; {@code Watermarks.MIN} before the first commit
+ * @param runningTasks 0 unless the whole group has been started
+ * @param parallelism of the current group; 0 if there is none
+ * @param recentRestarts oldest first
+ * @param metrics null unless the job has tasks
+ */
+public record JobStatus(
+        String name,
+        JobState state,
+        String reason,
+        long attempt,
+        long committedEpoch,
+        long committedWatermark,
+        int runningTasks,
+        int parallelism,
+        int requestedParallelism,
+        int minParallelism,
+        int maxParallelism,
+        long submittedAtMs,
+        String inputTopic,
+        List<Stage> stages,
+        List<String> workers,
+        long restartCount,
+        List<Restart> recentRestarts,
+        @Nullable WatermarkHolder watermarkHolder,
+        @Nullable JobMetrics metrics) {
+
+    /**
+     * One keyed stage.
+     *
+     * @param kind {@code deduplicate} or {@code window}
+     * @param rowCount rows written in the current attempt
+     */
+    public record Stage(
+            int stageId,
+            String kind,
+            String keyField,
+            @Nullable String outputTopic,
+            long rowCount) {}
+
+    /**
+     * One restart of the task group.
+     *
+     * @param node the node that caused it, if any
+     * @param stallMs from the last commit before the restart to the first one after it; null until then
+     */
+    public record Restart(
+            long timeMs,
+            @Nullable String node,
+            String cause,
+            @Nullable Long stallMs) {}
+
+    /**
+     * The input partition with the smallest watermark.
+     *
+     * @param producerId the active producer that holds its watermark, if one does
+     */
+    public record WatermarkHolder(
+            int partition,
+            long watermark,
+            String worker,
+            @Nullable Long producerId) {}
+}

@@ -1,0 +1,54 @@
+package dev.gangway.protocol.admin;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node. A measurement that does not apply to its role is 0.
+ *
+ * @param alive connected to the active coordinator and not silent; for a coordinator, reachable and caught up
+ * @param leader whether this is the active coordinator
+ * @param safeToStop whether stopping the node now restarts no job and keeps every quorum
+ * @param detail why the node is excluded or not safe to stop, or what it waits for
+ * @param clockOffsetMs the node's wall clock minus the active coordinator's
+ */
+public record NodeStatus(
+        String id,
+        NodeRole role,
+        String host,
+        State state,
+        boolean alive,
+        boolean leader,
+        boolean safeToStop,
+        @Nullable String detail,
+        int slotCount,
+        int usedSlotCount,
+        long stateBytes,
+        long memoryLimitBytes,
+        int replicaCount,
+        int ledShardCount,
+        long freeDiskBytes,
+        long totalDiskBytes,
+        long clockOffsetMs) {
+    public enum NodeRole {
+        @JsonProperty("coordinator")
+        COORDINATOR,
+        @JsonProperty("log")
+        LOG,
+        @JsonProperty("worker")
+        WORKER
+    }
+
+    public enum State {
+        UP,
+        DOWN,
+        /** A log node with a replica that has not caught up. */
+        RECOVERING,
+        /** A worker that gets no tasks for a while, because it failed, hung or was slow. */
+        EXCLUDED,
+        /** Drained by the operator, or being drained. */
+        DRAINED,
+        /** Removed by the operator, or being removed. */
+        REMOVED
+    }
+}

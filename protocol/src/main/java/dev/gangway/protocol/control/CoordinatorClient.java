@@ -1,0 +1,130 @@
+package dev.gangway.protocol.control;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a session with the active coordinator.
+ *
+ * <p>It tries the coordinators in turn, follows {@code NotLeader}, and leaves a coordinator that closes the connection
+ * or stays silent. Silence is counted in timer ticks rather than elapsed time, so a pause of this process counts as one
+ * tick and does not end the session.
+ *
+ * <p>Thread ownership: the event loop of the environment.
+ */
+public final class CoordinatorClient implements CoordinatorSession {
+    /** The longest interval between two messages of the active coordinator. */
+    public static final long COORDINATOR_HEARTBEAT_INTERVAL_MS = 200;
+
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
+    private static final long TICK_MS = 200;
+    private static final int SILENT_TICK_LIMIT = 4;
+    private static final long RECONNECT_DELAY_MS = 20;
+    private static final long SLOW_RECONNECT_DELAY_MS = 250;
+    private static final int FAST_RECONNECT_COUNT = 150;
+    private static final long MAX_PENDING_BYTES = 32 << 20;
+
+    private final EventLoop loop;
+    private final Network network;
+    private final List<Address> coordinators;
+    private final Listener listener;
+    private Address address;
+    private @Nullable Connection connection;
+    private int silentTickCount;
+    private int failedConnectionCount;
+
+    public CoordinatorClient(Environment environment, List<Address> coordinators, Listener listener) {
+        if (coordinators.isEmpty()) {
+            throw new IllegalArgumentException("coordinators must list at least one address");
+        }
+        this.loop = environment.loop();
+        this.network = environment.network();
+        this.coordinators = List.copyOf(coordinators);
+        this.listener = listener;
+        address = coordinators.get(0);
+    }
+
+    /** The listener is not called before this method returns. */
+    public void start() {
+        loop.execute(() -> {
+            connect();
+            checkSilence();
+        });
+    }
+
+    @Override
+    public void send(NodeMessage message) {
+        if (connection == null) {
+            return;
+        }
+        if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
+            reconnect(null);
+        } else {
+            connection.send(NodeMessage.CODEC.encode(network.getAllocator(), message));
+        }
+    }
+
+    private void connect() {
+        silentTickCount = 0;
+        connection = network.connect(address, new Connection.Listener() {
+            @Override
+            public void onFrame(ByteBuf frame) {
+                handleMessage(CoordinatorMessage.CODEC.decode(frame));
+            }
+
+            @Override
+            public void onClose() {
+                reconnect(null);
+            }
+        });
+        listener.onConnect();
+    }
+
+    private void handleMessage(CoordinatorMessage message) {
+        if (message instanceof CoordinatorMessage.NotLeader notLeader) {
+            reconnect(notLeader.leaderAddress());
+        } else {
+            silentTickCount = 0;
+            failedConnectionCount = 0;
+            listener.onMessage(message);
+        }
+    }
+
+    private void checkSilence() {
+        if (connection != null && ++silentTickCount > SILENT_TICK_LIMIT) {
+            LOG.info("Coordinator {} was silent for {} ms", address, SILENT_TICK_LIMIT * TICK_MS);
+            reconnect(null);
+        }
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::checkSilence);
+    }
+
+    private void reconnect(@Nullable Address leaderAddress) {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+        address = leaderAddress != null
+                ? leaderAddress
+                : coordinators.get((coordinators.indexOf(address) + 1) % coordinators.size());
+        failedConnectionCount = Math.min(failedConnectionCount + 1, FAST_RECONNECT_COUNT);
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(chooseReconnectDelayMs()), this::connect);
+    }
+
+    /** The first round over the coordinators has no delay; a long outage lowers the connection rate. */
+    private long chooseReconnectDelayMs() {
+        if (failedConnectionCount <= coordinators.size()) {
+            return 0;
+        }
+        long delayMs = failedConnectionCount < FAST_RECONNECT_COUNT ? RECONNECT_DELAY_MS : SLOW_RECONNECT_DELAY_MS;
+        return delayMs + loop.getRandom().nextLong(delayMs);
+    }
+}
