@@ -1,6 +1,5 @@
 package dev.gangway.operators;
 
-
 /** Where an operator pushes a record for the owner of a key group. The receiver gets the same arguments. */
 public interface RecordRouter {
     /** The stage id of exception records. Its key groups have the owners of the job's first keyed stage. */

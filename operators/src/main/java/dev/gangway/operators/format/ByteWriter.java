@@ -1,0 +1,97 @@
+package dev.gangway.operators.format;
+
+import java.util.Arrays;
+
+/** A reusable, growing byte array. {@link #getArray()} is valid until the next write. */
+public final class ByteWriter {
+    private byte[] array;
+    private int length;
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+
+    /** Drops the bytes from {@code newLength} on. */
+    public void truncate(int newLength) {
+        length = newLength;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, length);
+    }
+
+    /** Appends {@code byteCount} bytes of undefined content and returns the offset of the first. */
+    public int reserveBytes(int byteCount) {
+        ensureRemaining(byteCount);
+        int start = length;
+        length = start + byteCount;
+        return start;
+    }
+
+    public void writeByte(int value) {
+        ensureRemaining(1);
+        array[length++] = (byte) value;
+    }
+
+    public void writeBytes(byte[] source) {
+        writeBytes(source, 0, source.length);
+    }
+
+    public void writeBytes(byte[] source, int offset, int byteCount) {
+        int start = reserveBytes(byteCount);
+        System.arraycopy(source, offset, array, start, byteCount);
+    }
+
+    /** Little-endian. */
+    public void writeLong(long value) {
+        int start = reserveBytes(Long.BYTES);
+        Bytes.putLong(array, start, value);
+    }
+
+    public void writeVarint(long value) {
+        ensureRemaining(Bytes.MAX_VARINT_BYTES);
+        length = Bytes.putVarint(array, length, value);
+    }
+
+    public void writeZigzag(long value) {
+        writeVarint(Bytes.encodeZigzag(value));
+    }
+
+    /** Writes the ASCII text of {@link Long#toString(long)}. */
+    public void writeDecimal(long value) {
+        if (value < 0) {
+            writeByte('-');
+        }
+        // Negative magnitudes cover Long.MIN_VALUE.
+        long remainder = value < 0 ? value : -value;
+        int digitCount = 1;
+        for (long bound = -10; digitCount < 19 && remainder <= bound; bound *= 10) {
+            digitCount++;
+        }
+        int start = reserveBytes(digitCount);
+        byte[] digits = array;
+        for (int index = start + digitCount - 1; index >= start; index--) {
+            long quotient = remainder / 10;
+            digits[index] = (byte) ('0' + quotient * 10 - remainder);
+            remainder = quotient;
+        }
+    }
+
+    private void ensureRemaining(int byteCount) {
+        if (byteCount > array.length - length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), array.length * 2));
+        }
+    }
+}

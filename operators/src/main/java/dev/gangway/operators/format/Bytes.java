@@ -1,0 +1,81 @@
+package dev.gangway.operators.format;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Integers in byte arrays. Fixed-width values are little-endian unless the name says otherwise. Varints are unsigned
+ * LEB128; Avro and Kafka apply the zigzag mapping first. These methods trust their input: {@link ByteReader} validates.
+ */
+public final class Bytes {
+    public static final int MAX_VARINT_BYTES = 10;
+
+    private static final VarHandle LONG = createView(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = createView(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Bytes() {}
+
+    private static VarHandle createView(Class<?> arrayType, ByteOrder order) {
+        return MethodHandles.byteArrayViewVarHandle(arrayType, order);
+    }
+
+    public static long getLong(byte[] array, int offset) {
+        return (long) LONG.get(array, offset);
+    }
+
+    public static void putLong(byte[] array, int offset, long value) {
+        LONG.set(array, offset, value);
+    }
+
+    public static int getInt(byte[] array, int offset) {
+        return (int) INT.get(array, offset);
+    }
+
+    public static void putInt(byte[] array, int offset, int value) {
+        INT.set(array, offset, value);
+    }
+
+    public static void putLongBigEndian(byte[] array, int offset, long value) {
+        putLong(array, offset, Long.reverseBytes(value));
+    }
+
+    public static void putIntBigEndian(byte[] array, int offset, int value) {
+        putInt(array, offset, Integer.reverseBytes(value));
+    }
+
+    public static long encodeZigzag(long value) {
+        return (value << 1) ^ (value >> 63);
+    }
+
+    public static long decodeZigzag(long value) {
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** The number of bytes that {@link #putVarint} writes for {@code value}. */
+    public static int getVarintSize(long value) {
+        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    /** Returns the offset after the varint. */
+    public static int putVarint(byte[] array, int offset, long value) {
+        while ((value & ~0x7FL) != 0) {
+            array[offset++] = (byte) (value | 0x80);
+            value >>>= 7;
+        }
+        array[offset] = (byte) value;
+        return offset + 1;
+    }
+
+    /** Reads a varint that {@link #putVarint} wrote; its size is {@link #getVarintSize} of the result. */
+    public static long getVarint(byte[] array, int offset) {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = array[offset++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+}

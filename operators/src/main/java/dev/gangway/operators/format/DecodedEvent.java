@@ -1,0 +1,55 @@
+package dev.gangway.operators.format;
+
+import java.util.Arrays;
+
+/** The fields of one input record that a job uses. Mutable and reused: a receiver copies what it keeps. */
+public final class DecodedEvent {
+    private final Key id = new Key();
+    private final Key[] windowKeys;
+    private long eventTimeMs;
+    private byte[] valueArray = new byte[0];
+    private int valueOffset;
+    private int valueLength;
+
+    public DecodedEvent(int windowCount) {
+        windowKeys = new Key[windowCount];
+        Arrays.setAll(windowKeys, index -> new Key());
+    }
+
+    /** The deduplication key; undefined in a job without deduplication. */
+    public Key getId() {
+        return id;
+    }
+
+    /** {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. */
+    public Key getWindowKey(int windowIndex) {
+        return windowKeys[windowIndex];
+    }
+
+    public long getEventTimeMs() {
+        return eventTimeMs;
+    }
+
+    public void setEventTimeMs(long eventTimeMs) {
+        this.eventTimeMs = eventTimeMs;
+    }
+
+    public byte[] getValueArray() {
+        return valueArray;
+    }
+
+    public int getValueOffset() {
+        return valueOffset;
+    }
+
+    public int getValueLength() {
+        return valueLength;
+    }
+
+    /** Refers to the record's value without copying it. */
+    public void setValue(byte[] array, int offset, int length) {
+        valueArray = array;
+        valueOffset = offset;
+        valueLength = length;
+    }
+}

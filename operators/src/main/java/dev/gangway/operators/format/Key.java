@@ -1,0 +1,201 @@
+package dev.gangway.operators.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/**
+ * A mutable deduplication or window key. Two keys are equal exactly when their encodings are.
+ *
+ * <p>The encoding is stored in changelogs, and the hash selects output partitions, so neither may change. The first
+ * byte is a tag:
+ *
+ * <pre>
+ * 0..8     an integer, or its canonical decimal string: that many bytes of its zigzag form, little-endian
+ * 9        16 bytes, or their canonical lowercase UUID string
+ * 10       1 to 256 other bytes: length - 1, then the bytes
+ * 11       no bytes
+ * 12       a string of 224 to 256 bytes: length - 1, then UTF-8
+ * 32..255  a string of tag - 32 bytes: UTF-8
+ * </pre>
+ */
+public final class Key {
+    public static final int MAX_CONTENT_BYTES = 256;
+    public static final int MAX_ENCODED_BYTES = MAX_CONTENT_BYTES + 2;
+
+    private static final int UUID_TAG = 9;
+    private static final int BYTES_TAG = 10;
+    private static final int EMPTY_BYTES_TAG = 11;
+    private static final int LONG_STRING_TAG = 12;
+    private static final int SHORT_STRING_TAG = 32;
+    private static final int MAX_SHORT_STRING_BYTES = 255 - SHORT_STRING_TAG;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final byte[] bytes = new byte[MAX_ENCODED_BYTES];
+    private int length = 1;
+
+    /** The encoding, from offset 0. */
+    public byte[] getBytes() {
+        return bytes;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public Key setLong(long value) {
+        long zigzag = Bytes.encodeZigzag(value);
+        int byteCount = (71 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
+        bytes[0] = (byte) byteCount;
+        Bytes.putLong(bytes, 1, zigzag);
+        length = 1 + byteCount;
+        return this;
+    }
+
+    /** {@code source} holds valid UTF-8. Throws {@link MalformedDataException} above {@link #MAX_CONTENT_BYTES}. */
+    public Key setString(byte[] source, int offset, int byteCount) {
+        if (byteCount == KeyText.UUID_TEXT_BYTES && KeyText.parseUuid(source, offset, bytes, 1)) {
+            bytes[0] = UUID_TAG;
+            length = 1 + KeyText.UUID_BYTES;
+            return this;
+        }
+        long value = KeyText.parseCanonicalDecimal(source, offset, byteCount);
+        if (value != Long.MIN_VALUE || KeyText.isMinimumLong(source, offset, byteCount)) {
+            return setLong(value);
+        }
+        if (byteCount <= MAX_SHORT_STRING_BYTES) {
+            return setContent(SHORT_STRING_TAG + byteCount, 1, source, offset, byteCount);
+        }
+        return setContent(LONG_STRING_TAG, 2, source, offset, byteCount);
+    }
+
+    public Key setString(String text) {
+        byte[] utf8 = text.getBytes(UTF_8);
+        return setString(utf8, 0, utf8.length);
+    }
+
+    /** Throws {@link MalformedDataException} above {@link #MAX_CONTENT_BYTES}. */
+    public Key setBytes(byte[] source, int offset, int byteCount) {
+        if (byteCount == KeyText.UUID_BYTES || byteCount == 0) {
+            return setContent(byteCount == 0 ? EMPTY_BYTES_TAG : UUID_TAG, 1, source, offset, byteCount);
+        }
+        return setContent(BYTES_TAG, 2, source, offset, byteCount);
+    }
+
+    /** Copies the encoding that starts at {@code offset}. */
+    public Key setEncoded(byte[] source, int offset) {
+        length = getEncodedLength(source, offset);
+        System.arraycopy(source, offset, bytes, 0, length);
+        return this;
+    }
+
+    private Key setContent(int tag, int headerBytes, byte[] source, int offset, int byteCount) {
+        if (byteCount > MAX_CONTENT_BYTES) {
+            throw new MalformedDataException("key has " + byteCount + " bytes; the limit is " + MAX_CONTENT_BYTES);
+        }
+        bytes[0] = (byte) tag;
+        bytes[1] = (byte) (byteCount - 1);
+        System.arraycopy(source, offset, bytes, headerBytes, byteCount);
+        length = headerBytes + byteCount;
+        return this;
+    }
+
+    /** The length of the encoding that starts at {@code offset}. */
+    public static int getEncodedLength(byte[] source, int offset) {
+        int tag = source[offset] & 0xFF;
+        if (tag < UUID_TAG) {
+            return 1 + tag;
+        }
+        return switch (tag) {
+            case UUID_TAG -> 1 + KeyText.UUID_BYTES;
+            case EMPTY_BYTES_TAG -> 1;
+            case BYTES_TAG, LONG_STRING_TAG -> 3 + (source[offset + 1] & 0xFF);
+            default -> 1 + tag - SHORT_STRING_TAG;
+        };
+    }
+
+    public boolean isInteger() {
+        return getTag() < UUID_TAG;
+    }
+
+    /** Requires {@link #isInteger()}. */
+    public long getLong() {
+        return Bytes.decodeZigzag(getPartialWord(bytes, 1, length - 1));
+    }
+
+    public boolean hasSameValue(Key other) {
+        return Arrays.equals(bytes, 0, length, other.bytes, 0, other.length);
+    }
+
+    public long computeHash() {
+        return computeHash(bytes, 0, length);
+    }
+
+    /** The hash of an encoding. Key groups use the upper 32 bits, so hash tables should use the lower ones. */
+    public static long computeHash(byte[] source, int offset, int encodedLength) {
+        long hash = encodedLength * HASH_MULTIPLIER;
+        int end = offset + encodedLength;
+        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
+            hash = mixBits(hash ^ Bytes.getLong(source, offset));
+        }
+        return mixBits(hash ^ getPartialWord(source, offset, end - offset));
+    }
+
+    public int computeKeyGroup(int keyGroupCount) {
+        return computeKeyGroup(computeHash(), keyGroupCount);
+    }
+
+    public static int computeKeyGroup(long hash, int keyGroupCount) {
+        return (int) (((hash >>> 32) * keyGroupCount) >>> 32);
+    }
+
+    /** The finalizer of SplitMix64, a bijection. */
+    private static long mixBits(long value) {
+        value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
+        return value ^ (value >>> 31);
+    }
+
+    private static long getPartialWord(byte[] source, int offset, int byteCount) {
+        if (byteCount > 0 && offset <= source.length - Long.BYTES) {
+            return Bytes.getLong(source, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * byteCount));
+        }
+        long word = 0;
+        for (int index = 0; index < byteCount; index++) {
+            word |= (source[offset + index] & 0xFFL) << (Byte.SIZE * index);
+        }
+        return word;
+    }
+
+    /** Appends the UTF-8 text form: a decimal integer, the string, a lowercase UUID for 16 bytes, or hexadecimal. */
+    public void writeText(ByteWriter output) {
+        int tag = getTag();
+        if (tag < UUID_TAG) {
+            output.writeDecimal(getLong());
+        } else if (tag == UUID_TAG) {
+            KeyText.writeUuid(bytes, 1, output);
+        } else if (tag == BYTES_TAG) {
+            KeyText.writeHex(bytes, 2, length - 2, output);
+        } else {
+            writeContent(output);
+        }
+    }
+
+    /** Appends the bytes that were given to {@link #setBytes}. */
+    public void writeContent(ByteWriter output) {
+        int tag = getTag();
+        int headerBytes = tag == BYTES_TAG || tag == LONG_STRING_TAG ? 2 : 1;
+        output.writeBytes(bytes, headerBytes, length - headerBytes);
+    }
+
+    /** The text form. It is not {@code toString}, so that no key reaches a log by accident. */
+    public String formatText() {
+        ByteWriter text = new ByteWriter(KeyText.UUID_TEXT_BYTES);
+        writeText(text);
+        return new String(text.getArray(), 0, text.getLength(), UTF_8);
+    }
+
+    private int getTag() {
+        return bytes[0] & 0xFF;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.gangway.operators.format;
+
+import dev.gangway.protocol.log.RecordBatches;
+
+/** A reusable cursor over the records of a Kafka record batch. Invalid framing throws {@link MalformedDataException}. */
+public final class RecordCursor {
+    private final ByteReader records = new ByteReader();
+    private final ByteReader record = new ByteReader();
+    private int valueOffset;
+    private int valueLength;
+
+    /** Positions the cursor before the first record of an uncompressed batch. */
+    public RecordCursor wrapBatch(byte[] batch, int offset, int length) {
+        return wrapRecords(batch, offset + RecordBatches.HEADER_BYTES, length - RecordBatches.HEADER_BYTES);
+    }
+
+    /** Positions the cursor before the first record of the decompressed bytes that follow a batch header. */
+    public RecordCursor wrapRecords(byte[] array, int offset, int length) {
+        records.wrap(array, offset, length);
+        return this;
+    }
+
+    public boolean hasNextRecord() {
+        return records.getRemaining() > 0;
+    }
+
+    public void readNextRecord() {
+        long length = records.readZigzag();
+        int start = records.skipBytes(length);
+        record.wrap(records.getArray(), start, (int) length);
+        record.skipBytes(1); // attributes
+        record.readVarint(); // timestamp delta
+        record.readVarint(); // offset delta
+        long keyLength = record.readZigzag();
+        record.skipBytes(keyLength == -1 ? 0 : keyLength);
+        long valueLengthField = record.readZigzag();
+        valueOffset = record.skipBytes(valueLengthField == -1 ? 0 : valueLengthField);
+        valueLength = (int) valueLengthField;
+    }
+
+    public byte[] getArray() {
+        return records.getArray();
+    }
+
+    public int getValueOffset() {
+        return valueOffset;
+    }
+
+    /** -1 for a null value. */
+    public int getValueLength() {
+        return valueLength;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.Key;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the classified input records. Arguments are reused after the call returns. */
+public interface EventSink {
+    /** An on-time or late event. The effective time of a late event is its partition's watermark. */
+    void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset);
+
+    /**
+     * A malformed, future or expired record.
+     *
+     * @param id null if it cannot be read or the job has no deduplication
+     * @param effectiveTime the partition's watermark at the record
+     * @param row the JSON value for the exceptions topic
+     */
+    void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row);
+}
