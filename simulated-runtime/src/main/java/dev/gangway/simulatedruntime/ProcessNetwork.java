@@ -1,0 +1,78 @@
+package dev.gangway.simulatedruntime;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Network;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.function.Function;
+
+/** One process's access to the {@link SimulatedNetwork}: binding and the connection handshake. */
+final class ProcessNetwork implements Network {
+    private static final ByteBufAllocator HEAP_ALLOCATOR =
+            new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
+
+    private final SimulatedProcess process;
+    private final SimulatedNetwork network;
+
+    ProcessNetwork(SimulatedProcess process, SimulatedNetwork network) {
+        this.process = process;
+        this.network = network;
+    }
+
+    @Override
+    public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
+        network.bind(address, new SimulatedNetwork.Binding(this, acceptor));
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        SimulatedConnection connection = new SimulatedConnection(process, network);
+        connection.setListener(listener);
+        long deadlineNs = process.getNanoTime() + SimulatedNetwork.CONNECT_TIMEOUT.toNanos();
+        process.schedule(network.sampleDelayNs(), () -> attemptHandshake(connection, address, deadlineNs));
+        return connection;
+    }
+
+    @Override
+    public ByteBufAllocator getAllocator() {
+        return HEAP_ALLOCATOR;
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    void abortConnections() {
+        network.getConnections(process).forEach(SimulatedConnection::abort);
+    }
+
+    private void attemptHandshake(SimulatedConnection connection, Address address, long deadlineNs) {
+        if (!connection.isOpen()) {
+            return;
+        }
+        SimulatedHost localHost = process.getHost();
+        SimulatedHost remoteHost = network.findHost(address);
+        boolean reachable = remoteHost != null
+                && network.canReach(localHost, remoteHost)
+                && network.canReach(remoteHost, localHost);
+        SimulatedNetwork.Binding binding = network.findLiveBinding(address);
+        if (reachable && binding != null) {
+            binding.owner().accept(connection, binding.acceptor());
+        } else if (reachable || remoteHost == null || process.getNanoTime() >= deadlineNs) {
+            connection.fail();
+        } else {
+            process.schedule(
+                    SimulatedNetwork.RETRANSMISSION_TIMEOUT_NS,
+                    () -> attemptHandshake(connection, address, deadlineNs));
+        }
+    }
+
+    /** As with a listen backlog, the handshake completes even if this process is paused. */
+    private void accept(SimulatedConnection client, Function<Connection, Connection.Listener> acceptor) {
+        SimulatedConnection server = new SimulatedConnection(process, network);
+        process.schedule(0, () -> server.setListener(acceptor.apply(server)));
+        server.attachPeer(client);
+        client.attachPeer(server);
+    }
+}

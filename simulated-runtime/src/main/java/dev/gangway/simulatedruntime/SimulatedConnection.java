@@ -1,0 +1,219 @@
+package dev.gangway.simulatedruntime;
+
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Network;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. A frame moves from the sender's {@code framesInFlight} to the receiver's {@code
+ * receivedFrames}, which does not require either process to run, and from there to the receiver's listener.
+ */
+final class SimulatedConnection implements Connection {
+    private final SimulatedProcess process;
+    private final SimulatedNetwork network;
+    private final EventQueue events;
+    private final ArrayDeque<Segment> framesInFlight = new ArrayDeque<>();
+    private final ArrayDeque<Segment> receivedFrames = new ArrayDeque<>();
+    private @Nullable SimulatedConnection peer;
+    private @Nullable Listener listener;
+    /** Bytes that were sent and that the peer's listener has not received. */
+    private long undeliveredBytes;
+
+    private boolean open = true;
+    private boolean failed;
+    private boolean readEnabled = true;
+    private boolean transmissionPending;
+    private boolean readPending;
+
+    /** A frame, or with a null {@code payload} the end of the stream. */
+    private record Segment(long arrivalTimeNs, byte @Nullable [] payload) {
+        int getByteCount() {
+            return payload == null ? 0 : Integer.BYTES + payload.length;
+        }
+    }
+
+    SimulatedConnection(SimulatedProcess process, SimulatedNetwork network) {
+        this.process = process;
+        this.network = network;
+        events = network.getEvents();
+        network.addConnection(this);
+    }
+
+    @Override
+    public void send(ByteBuf frame) {
+        if (open && !failed && process.isRunning()) {
+            network.countSentFrame();
+            enqueueSegment(ByteBufUtil.getBytes(frame));
+        }
+        frame.release();
+    }
+
+    @Override
+    public long getPendingBytes() {
+        if (!open) {
+            return 0;
+        }
+        return peer == null ? undeliveredBytes : Math.max(0, undeliveredBytes - network.getSocketBufferBytes());
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+        readEnabled = enabled;
+        scheduleRead();
+    }
+
+    /** Frames that the operating system has not accepted are lost. */
+    @Override
+    public void close() {
+        if (!open) {
+            return;
+        }
+        while (getPendingBytes() > 0 && !framesInFlight.isEmpty()) {
+            undeliveredBytes -= framesInFlight.removeLast().getByteCount();
+        }
+        open = false;
+        receivedFrames.clear();
+        network.removeConnection(this);
+        if (process.getHost().isPoweredOn()) {
+            enqueueSegment(null);
+        }
+    }
+
+    @Override
+    public boolean hasRole(Role role) {
+        return true;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean connects(SimulatedHost localHost, SimulatedHost remoteHost) {
+        return peer != null
+                && process.getHost().equals(localHost)
+                && peer.process.getHost().equals(remoteHost);
+    }
+
+    void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    void attachPeer(SimulatedConnection peer) {
+        this.peer = peer;
+        retransmit();
+    }
+
+    /** The process has ended. A random suffix of the frames in flight had not left it. */
+    void abort() {
+        int keptFrameCount = network.getRandom().nextInt(framesInFlight.size() + 1);
+        while (framesInFlight.size() > keptFrameCount) {
+            undeliveredBytes -= framesInFlight.removeLast().getByteCount();
+        }
+        close();
+    }
+
+    /** This end observes a reset. */
+    void fail() {
+        failed = true;
+        framesInFlight.clear();
+        receivedFrames.clear();
+        process.schedule(network.sampleDelayNs(), this::closeAndNotify);
+    }
+
+    void retransmit() {
+        transmissionPending = true;
+        events.schedule(network.sampleDelayNs(), this::transmitFrames);
+    }
+
+    private void enqueueSegment(byte @Nullable [] payload) {
+        long delayNs = network.sampleDelayNs();
+        Segment segment = new Segment(events.getTimeNs() + delayNs, payload);
+        framesInFlight.add(segment);
+        undeliveredBytes += segment.getByteCount();
+        if (!transmissionPending && peer != null) {
+            transmissionPending = true;
+            events.schedule(delayNs, this::transmitFrames);
+        }
+    }
+
+    private void transmitFrames() {
+        SimulatedConnection receiver = Objects.requireNonNull(peer);
+        if (!framesInFlight.isEmpty() && !network.canReach(process.getHost(), receiver.process.getHost())) {
+            network.addBlockedSender(this);
+            return;
+        }
+        while (!framesInFlight.isEmpty() && framesInFlight.element().arrivalTimeNs() <= events.getTimeNs()) {
+            receiver.receiveSegment(framesInFlight.remove());
+        }
+        transmissionPending = !framesInFlight.isEmpty();
+        if (transmissionPending) {
+            events.schedule(framesInFlight.element().arrivalTimeNs() - events.getTimeNs(), this::transmitFrames);
+        }
+    }
+
+    private void receiveSegment(Segment segment) {
+        if (!open) {
+            // A host answers data for an unknown connection with a reset. After a power loss, the peer has no other
+            // way to learn that the connection is gone.
+            if (segment.payload() != null && framesInFlight.isEmpty()) {
+                enqueueSegment(null);
+            }
+        } else if (!failed) {
+            receivedFrames.add(segment);
+            scheduleRead();
+        }
+    }
+
+    private void scheduleRead() {
+        if (!readPending && readEnabled && !receivedFrames.isEmpty()) {
+            readPending = true;
+            process.schedule(0, this::readFrames);
+        }
+    }
+
+    /** Models one read of the socket: its frames are delivered even if the listener disables reading meanwhile. */
+    private void readFrames() {
+        readPending = false;
+        if (!readEnabled) {
+            return;
+        }
+        while (!receivedFrames.isEmpty()) {
+            Segment segment = receivedFrames.remove();
+            Objects.requireNonNull(peer).undeliveredBytes -= segment.getByteCount();
+            byte[] payload = segment.payload();
+            if (payload == null || payload.length > Network.MAX_FRAME_BYTES || !tryDeliverFrame(payload)) {
+                closeAndNotify();
+            }
+        }
+    }
+
+    private boolean tryDeliverFrame(byte[] payload) {
+        ByteBuf frame = Unpooled.wrappedBuffer(payload);
+        try {
+            Objects.requireNonNull(listener).onFrame(frame);
+            return true;
+        } catch (MalformedFrameException error) {
+            return false;
+        } finally {
+            frame.release();
+        }
+    }
+
+    private void closeAndNotify() {
+        if (open) {
+            close();
+            Objects.requireNonNull(listener).onClose();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.gangway.simulatedruntime;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Files and directories by relative path. The root directory is the empty string. */
+final class SimulatedFileSystem {
+    private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+    private final NavigableSet<String> directories = new TreeSet<>();
+
+    static String getParent(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+    }
+
+    List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    List<String> listDirectory(String directory) {
+        String parent = directory.equals(".") ? "" : directory;
+        return Stream.concat(files.keySet().stream(), directories.stream())
+                .filter(path -> getParent(path).equals(parent))
+                .map(path -> path.substring(path.lastIndexOf('/') + 1))
+                .sorted()
+                .toList();
+    }
+
+    SimulatedFile getFile(String path) throws NoSuchFileException {
+        SimulatedFile file = files.get(path);
+        if (file == null) {
+            throw new NoSuchFileException(path);
+        }
+        return file;
+    }
+
+    SimulatedFile getOrCreateFile(String path) {
+        SimulatedFile file = files.get(path);
+        if (file == null) {
+            file = new SimulatedFile();
+            putFile(path, file);
+        }
+        return file;
+    }
+
+    byte[] readExactly(String path, long position, int length) throws IOException {
+        SimulatedFile file = getFile(path);
+        if (position + length > file.getSize()) {
+            throw new EOFException(
+                    "path=" + path + " position=" + position + " length=" + length + " size=" + file.getSize());
+        }
+        return file.read((int) position, length);
+    }
+
+    void putFile(String path, SimulatedFile file) {
+        createParents(path);
+        files.put(path, file);
+    }
+
+    void delete(String path) {
+        String prefix = path + "/";
+        files.keySet().removeIf(other -> other.equals(path) || other.startsWith(prefix));
+        directories.removeIf(other -> other.equals(path) || other.startsWith(prefix));
+    }
+
+    long getUsedBytes() {
+        long usedBytes = 0;
+        for (SimulatedFile file : files.values()) {
+            usedBytes += file.getSize();
+        }
+        return usedBytes;
+    }
+
+    void losePageCache(RandomGenerator random) {
+        files.values().removeIf(file -> !file.losePageCache(random));
+    }
+
+    /** The copy holds the visible content, all of it durable. */
+    SimulatedFileSystem createCopy() {
+        SimulatedFileSystem copy = new SimulatedFileSystem();
+        copy.directories.addAll(directories);
+        files.forEach((path, file) -> copy.files.put(path, SimulatedFile.createDurable(file.read(0, file.getSize()))));
+        return copy;
+    }
+
+    private void createParents(String path) {
+        for (String parent = getParent(path); !parent.isEmpty(); parent = getParent(parent)) {
+            directories.add(parent);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package dev.gangway.simulatedruntime;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine with a disk and a wall clock that runs at most one process at a time. Every fault method is idempotent,
+ * so a fault schedule need not track the host's state.
+ */
+public final class SimulatedHost {
+    private final String name;
+    private final EventQueue events;
+    private final SimulatedNetwork network;
+    private final SplittableRandom random;
+    private final SimulatedDisk disk;
+    private @Nullable Program program;
+    private @Nullable SimulatedProcess process;
+    private @Nullable Consumer<Throwable> crashListener;
+    private boolean poweredOn = true;
+    private long clockOffsetMs;
+
+    /** The main method of a process. It runs again on every restart, and must keep no state between runs. */
+    @FunctionalInterface
+    public interface Program {
+        void run(SimulatedProcess process) throws Exception;
+    }
+
+    SimulatedHost(String name, EventQueue events, SimulatedNetwork network, SplittableRandom random) {
+        this.name = name;
+        this.events = events;
+        this.network = network;
+        this.random = random;
+        disk = new SimulatedDisk(random.split());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** The device, for fault injection. A process accesses it through {@link SimulatedProcess#getDisk}. */
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Kills the running process, if any, powers the host on, and runs {@code program} before returning. */
+    public SimulatedProcess start(Program program) {
+        kill();
+        this.program = program;
+        poweredOn = true;
+        network.retransmitBlockedFrames();
+        SimulatedProcess startedProcess = new SimulatedProcess(this, events, network, random.split());
+        process = startedProcess;
+        startedProcess.runProgram(program);
+        return startedProcess;
+    }
+
+    /** Starts a process without a program, for a caller that wires it up itself. */
+    public SimulatedProcess start() {
+        return start(startedProcess -> {});
+    }
+
+    /** Starts the most recent program again. */
+    public SimulatedProcess restart() {
+        if (program == null) {
+            throw new IllegalStateException("host=" + name + " has never been started");
+        }
+        return start(program);
+    }
+
+    /** SIGKILL: peers observe a close, and unsynced writes stay in the page cache. */
+    public void kill() {
+        if (process != null) {
+            process.terminate();
+            process = null;
+        }
+    }
+
+    /** Peers observe only silence until the host is started again. Unsynced writes are dropped, torn or kept. */
+    public void cutPower() {
+        poweredOn = false;
+        kill();
+        disk.losePageCache();
+    }
+
+    /** SIGSTOP: connections stay open and the clocks continue. */
+    public void pause() {
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.resume();
+        }
+    }
+
+    /** Whether a process exists, paused or not. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.isPaused();
+    }
+
+    public boolean isPoweredOn() {
+        return poweredOn;
+    }
+
+    /** Sets the difference between this host's wall clock and the true time. The monotonic clock is unaffected. */
+    public void setClockOffset(Duration offset) {
+        clockOffsetMs = offset.toMillis();
+    }
+
+    /**
+     * An exception that escapes a task ends the process. By default it also fails the simulation; with a listener,
+     * the simulation continues unless the listener throws.
+     */
+    public void setCrashListener(@Nullable Consumer<Throwable> listener) {
+        crashListener = listener;
+    }
+
+    long getCurrentTimeMs() {
+        return events.getCurrentTimeMs() + clockOffsetMs;
+    }
+
+    void handleCrash(Throwable error) {
+        kill();
+        if (crashListener == null) {
+            throw new SimulatedProcess.CrashException(name, error);
+        }
+        crashListener.accept(error);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}
