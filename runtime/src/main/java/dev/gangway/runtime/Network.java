@@ -12,8 +12,18 @@ public interface Network {
     /** A longer frame closes its connection. */
     int MAX_FRAME_BYTES = 64 << 20;
 
-    /** Accepts connections on {@code address}; {@code acceptor} returns the listener of each. */
+    /**
+     * Accepts connections on {@code address}; {@code acceptor} returns the listener of each. With TLS, a peer without
+     * {@link Role#NODE} is refused.
+     *
+     * @throws java.io.UncheckedIOException if {@code address} cannot be bound
+     */
     void listen(Address address, Function<Connection, Connection.Listener> acceptor);
+
+    /** Like {@link #listen}, but accepts a certificate of any role. The caller checks {@link Connection#hasRole}. */
+    default void listenForClients(Address address, Function<Connection, Connection.Listener> acceptor) {
+        listen(address, acceptor);
+    }
 
     /** Returns at once. Frames are queued until the connection is open; a failure arrives as {@code onClose}. */
     Connection connect(Address address, Connection.Listener listener);

@@ -1,0 +1,229 @@
+package dev.gangway.runtime.file;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.gangway.runtime.file.FileHandleCache.Handle;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The blocking file operations on a locked data directory. The caller orders the mutations of each directory; reads may
+ * run at any time.
+ */
+final class DataDirectory {
+    private static final String LOCK_FILE = ".lock";
+    private static final String TRASH_DIRECTORY = ".trash";
+    private static final int MAX_OPEN_FILES = 256;
+
+    private final Path root;
+    private final ByteBufAllocator allocator;
+    private final FileChannel lock;
+    private final Trash trash;
+    private final FileHandleCache handles = new FileHandleCache(MAX_OPEN_FILES);
+
+    /** Directories whose own entry, and whose ancestors' entries, are known to be durable. */
+    private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
+
+    /** Linux marks pages as clean when their write fails, so a second fsync would report success for lost data. */
+    private final Set<Path> filesWithFailedSync = ConcurrentHashMap.newKeySet();
+
+    DataDirectory(Path directory, ByteBufAllocator allocator) throws IOException {
+        this.root = directory.toAbsolutePath().normalize();
+        this.allocator = allocator;
+        Path existingAncestor = root;
+        while (!Files.exists(existingAncestor)) {
+            existingAncestor = getParent(existingAncestor);
+        }
+        durableDirectories.add(existingAncestor);
+        PrivateFiles.createDirectories(root);
+        lock = acquireLock(root);
+        PrivateFiles.restrictDirectory(root);
+        trash = new Trash(root.resolve(TRASH_DIRECTORY));
+    }
+
+    Path resolve(String path) {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IllegalArgumentException("path=" + path + " is outside the data directory");
+        }
+        return resolved;
+    }
+
+    List<String> list(Path directory) throws IOException {
+        if (Files.notExists(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(entry ->
+                            !entry.equals(root.resolve(LOCK_FILE)) && !entry.equals(root.resolve(TRASH_DIRECTORY)))
+                    .map(entry -> entry.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Adjacent ranges share a system call. */
+    ByteBuf read(Path file, long[] positions, int[] lengths) throws IOException {
+        ByteBuf data = allocator.directBuffer(Arrays.stream(lengths).reduce(0, Math::addExact));
+        try (Handle handle = handles.acquire(file, false)) {
+            int index = 0;
+            while (index < positions.length) {
+                long position = positions[index];
+                long endPosition = position;
+                while (index < positions.length && positions[index] == endPosition) {
+                    endPosition += lengths[index++];
+                }
+                while (position < endPosition) {
+                    int byteCount = data.writeBytes(handle.channel, position, (int) (endPosition - position));
+                    if (byteCount < 0) {
+                        throw new EOFException(file + " ends before position=" + endPosition);
+                    }
+                    position += byteCount;
+                }
+            }
+        } catch (IOException e) {
+            data.release();
+            throw e;
+        }
+        return data;
+    }
+
+    void write(Path file, long position, ByteBuf data) throws IOException {
+        try (Handle handle = handles.acquire(file, true)) {
+            writeFully(handle.channel.position(position), data);
+        }
+    }
+
+    void sync(Path file) throws IOException {
+        if (filesWithFailedSync.contains(file)) {
+            throw new IOException("an earlier sync of " + file + " failed");
+        }
+        try (Handle handle = handles.acquire(file, false)) {
+            try {
+                handle.channel.force(false);
+            } catch (IOException e) {
+                filesWithFailedSync.add(file);
+                throw e;
+            }
+            if (!handle.entrySynced) {
+                syncEntry(file);
+                handle.entrySynced = true;
+            }
+        }
+    }
+
+    /** The caller truncates to a size that it knows to be intact, so an earlier failed sync no longer matters. */
+    void truncate(Path file, long size) throws IOException {
+        try (Handle handle = handles.acquire(file, false)) {
+            handle.channel.truncate(size);
+        }
+        filesWithFailedSync.remove(file);
+        sync(file);
+    }
+
+    void replace(Path file, ByteBuf data) throws IOException {
+        Path temporaryFile = trash.createUniquePath();
+        try {
+            try (FileChannel channel = PrivateFiles.openFile(temporaryFile, WRITE, CREATE_NEW)) {
+                writeFully(channel, data);
+                channel.force(true);
+            }
+            PrivateFiles.createDirectories(getParent(file));
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            trash.unlinkLater(temporaryFile);
+            throw e;
+        }
+        forget(file);
+        syncEntry(file);
+    }
+
+    void delete(Path path) throws IOException {
+        if (path.equals(root)) {
+            throw new IOException("cannot delete the data directory " + root);
+        }
+        Path trashPath = Files.notExists(path) ? null : trash.moveIn(path);
+        try {
+            forget(path);
+            // Also for a missing path, whose removal by an earlier process may not be durable yet.
+            if (Files.exists(getParent(path))) {
+                syncDirectory(getParent(path));
+            }
+        } finally {
+            if (trashPath != null) {
+                trash.unlinkLater(trashPath);
+            }
+        }
+    }
+
+    void close() throws IOException, InterruptedException {
+        trash.close();
+        handles.invalidate(root);
+        lock.close();
+    }
+
+    private void forget(Path path) throws IOException {
+        durableDirectories.removeIf(directory -> directory.startsWith(path));
+        filesWithFailedSync.removeIf(file -> file.startsWith(path));
+        handles.invalidate(path);
+    }
+
+    /** Makes the name of {@code path} durable, with the names of all its ancestors. */
+    private void syncEntry(Path path) throws IOException {
+        Path directory = getParent(path);
+        syncDirectory(directory);
+        if (!durableDirectories.contains(directory)) {
+            syncEntry(directory);
+            durableDirectories.add(directory);
+        }
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuf data) throws IOException {
+        ByteBuffer[] buffers = data.nioBuffers();
+        long remainingBytes = data.readableBytes();
+        while (remainingBytes > 0) {
+            remainingBytes -= channel.write(buffers);
+        }
+    }
+
+    private static FileChannel acquireLock(Path root) throws IOException {
+        FileChannel channel = PrivateFiles.openFile(root.resolve(LOCK_FILE), WRITE, CREATE);
+        try {
+            if (channel.tryLock() != null) {
+                return channel;
+            }
+        } catch (OverlappingFileLockException e) {
+            // The channel stays open, because closing it would release the lock that this process holds.
+            throw new IOException("data directory " + root + " is already in use by this process", e);
+        }
+        channel.close();
+        throw new IOException("data directory " + root + " is in use by another process");
+    }
+
+    private static Path getParent(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+}

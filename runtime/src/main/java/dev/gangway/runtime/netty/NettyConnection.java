@@ -1,0 +1,144 @@
+package dev.gangway.runtime.netty;
+
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The event loop's half of a connection; {@link SocketHandler} is the I/O thread's. Transitions: opening to open or
+ * closed, and open to closed.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class NettyConnection implements Connection {
+    private final NettyEventLoop loop;
+    private final FrameEncoder encoder;
+    private final Runnable flushTask = this::flush;
+    private @Nullable Function<Connection, Listener> acceptor;
+    private @Nullable Listener listener;
+    private @Nullable SocketHandler socket;
+    private Set<Role> roles = Set.of(Role.values());
+    private long sentBytes;
+    private boolean readEnabled = true;
+    private boolean closed;
+
+    private NettyConnection(NettyEventLoop loop, ByteBufAllocator allocator) {
+        this.loop = loop;
+        this.encoder = new FrameEncoder(allocator);
+    }
+
+    /** The peer will have to be a node, which has every role. */
+    static NettyConnection createOutgoing(NettyEventLoop loop, ByteBufAllocator allocator, Listener listener) {
+        NettyConnection connection = new NettyConnection(loop, allocator);
+        connection.listener = listener;
+        return connection;
+    }
+
+    /** {@code acceptor} is called only once the peer is authenticated. */
+    static NettyConnection createIncoming(
+            NettyEventLoop loop, ByteBufAllocator allocator, Function<Connection, Listener> acceptor) {
+        NettyConnection connection = new NettyConnection(loop, allocator);
+        connection.acceptor = acceptor;
+        return connection;
+    }
+
+    @Override
+    public void send(ByteBuf frame) {
+        if (closed) {
+            frame.release();
+            return;
+        }
+        if (socket != null && encoder.isEmpty()) {
+            loop.execute(flushTask);
+        }
+        sentBytes += Integer.BYTES + frame.readableBytes();
+        encoder.add(frame);
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return closed ? 0 : sentBytes - (socket == null ? 0 : socket.getWrittenBytes());
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {
+        if (readEnabled != enabled && socket != null && !closed) {
+            socket.setReadEnabled(enabled);
+        }
+        readEnabled = enabled;
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        listener = null;
+        if (socket == null) {
+            encoder.drain().forEach(ByteBuf::release);
+        } else {
+            flush();
+            socket.close();
+        }
+    }
+
+    @Override
+    public boolean hasRole(Role role) {
+        return roles.contains(role);
+    }
+
+    void onChannelOpened(SocketHandler openedSocket, Set<Role> peerRoles) {
+        if (closed) {
+            openedSocket.close();
+            return;
+        }
+        socket = openedSocket;
+        roles = peerRoles;
+        if (!readEnabled) {
+            openedSocket.setReadEnabled(false);
+        }
+        flush();
+        if (acceptor != null) {
+            Listener accepted = acceptor.apply(this);
+            listener = closed ? null : accepted;
+        }
+    }
+
+    /** Takes ownership of {@code frame}. */
+    void onFrame(ByteBuf frame) {
+        try {
+            if (listener != null && !loop.isStopped()) {
+                listener.onFrame(frame);
+            }
+        } catch (MalformedFrameException e) {
+            if (socket != null) {
+                socket.logProtocolError(e);
+            }
+            loop.runGuarded(this::onChannelClosed);
+        } catch (Throwable error) {
+            loop.reportFatalError(error);
+        } finally {
+            frame.release();
+        }
+    }
+
+    void onChannelClosed() {
+        Listener notified = listener;
+        close();
+        if (notified != null) {
+            notified.onClose();
+        }
+    }
+
+    private void flush() {
+        if (socket != null && !encoder.isEmpty()) {
+            socket.write(encoder.drain());
+        }
+    }
+}

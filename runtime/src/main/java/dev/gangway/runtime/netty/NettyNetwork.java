@@ -1,0 +1,188 @@
+package dev.gangway.runtime.netty;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens and accepts the connections of one event loop, and spreads them over its I/O threads. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach a listener or close the channel.
+final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+    private static final long ACCEPT_BACKOFF_NS = 200_000_000;
+
+    private final NettyEventLoop loop;
+    private final List<IoEventLoop> ioThreads;
+    private final Transport transport;
+    private final ByteBufAllocator allocator;
+    private final HostResolver resolver;
+    private final @Nullable TlsContexts tls;
+    private int nextThreadIndex;
+
+    NettyNetwork(
+            NettyEventLoop loop,
+            List<IoEventLoop> ioThreads,
+            Transport transport,
+            ByteBufAllocator allocator,
+            HostResolver resolver,
+            @Nullable TlsContexts tls) {
+        this.loop = loop;
+        this.ioThreads = ioThreads;
+        this.transport = transport;
+        this.allocator = allocator;
+        this.resolver = resolver;
+        this.tls = tls;
+    }
+
+    @Override
+    public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
+        bind(address, new AcceptHandler(address, acceptor, tls == null ? null : tls.nodeListener()));
+    }
+
+    @Override
+    public void listenForClients(Address address, Function<Connection, Connection.Listener> acceptor) {
+        bind(address, new AcceptHandler(address, acceptor, tls == null ? null : tls.clientListener()));
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        NettyConnection connection = NettyConnection.createOutgoing(loop, allocator, listener);
+        IoEventLoop ioThread = selectIoThread();
+        resolver.resolve(address)
+                .thenAccept(resolved -> loop.executeOn(ioThread, () -> open(address, resolved, ioThread, connection)));
+        return connection;
+    }
+
+    @Override
+    public ByteBufAllocator getAllocator() {
+        return allocator;
+    }
+
+    private void open(Address address, InetSocketAddress resolved, IoEventLoop ioThread, NettyConnection connection) {
+        if (resolved.isUnresolved()) {
+            LOG.debug("Cannot resolve {}", address);
+            loop.execute(connection::onChannelClosed);
+            return;
+        }
+        new Bootstrap()
+                .group(ioThread)
+                .channelFactory((ChannelFactory<Channel>) transport::createChannel)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        SslHandler sslHandler = tls == null
+                                ? null
+                                : tls.outgoing().newHandler(allocator, address.host(), address.port());
+                        initializeChannel(channel, sslHandler, connection);
+                    }
+                })
+                .connect(resolved)
+                .addListener(future -> {
+                    if (!future.isSuccess()) {
+                        LOG.debug("Cannot connect to {}: {}", address, String.valueOf(future.cause()));
+                        loop.execute(connection::onChannelClosed);
+                    }
+                });
+    }
+
+    /** The server channel belongs to the calling loop, so both steps complete inside this call. */
+    private void bind(Address address, AcceptHandler handler) {
+        InetSocketAddress resolved = HostResolver.resolveBlocking(address);
+        if (resolved.isUnresolved()) {
+            throw createListenError(address, new IOException("unknown host"));
+        }
+        Channel channel = transport.createServerChannel();
+        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        channel.pipeline().addLast(handler);
+        ChannelFuture result = loop.getThread().register(channel).awaitUninterruptibly();
+        if (result.isSuccess()) {
+            result = channel.bind(resolved).awaitUninterruptibly();
+        }
+        if (!result.isSuccess()) {
+            channel.close();
+            throw createListenError(address, result.cause());
+        }
+    }
+
+    private static UncheckedIOException createListenError(Address address, Throwable cause) {
+        return new UncheckedIOException(
+                "cannot listen on address=" + address + ": " + cause.getMessage(), new IOException(cause));
+    }
+
+    private void initializeChannel(Channel channel, @Nullable SslHandler sslHandler, NettyConnection connection) {
+        FrameDecoder decoder = new FrameDecoder(allocator);
+        transport.configureSocket(channel.config());
+        channel.config().setAllocator(allocator);
+        channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(sslHandler == null ? decoder : null));
+        if (sslHandler != null) {
+            channel.pipeline().addLast(sslHandler);
+        }
+        channel.pipeline().addLast(new SocketHandler(loop, channel, decoder, connection));
+    }
+
+    private IoEventLoop selectIoThread() {
+        nextThreadIndex = (nextThreadIndex + 1) % ioThreads.size();
+        return ioThreads.get(nextThreadIndex);
+    }
+
+    private final class AcceptHandler extends ChannelInboundHandlerAdapter {
+        private final Address address;
+        private final Function<Connection, Connection.Listener> acceptor;
+        private final @Nullable SslContext sslContext;
+
+        AcceptHandler(
+                Address address, Function<Connection, Connection.Listener> acceptor, @Nullable SslContext sslContext) {
+            this.address = address;
+            this.acceptor = acceptor;
+            this.sslContext = sslContext;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            Channel channel = (Channel) message;
+            channel.pipeline().addLast(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel registered) {
+                    initializeChannel(
+                            registered,
+                            sslContext == null ? null : sslContext.newHandler(allocator),
+                            NettyConnection.createIncoming(loop, allocator, acceptor));
+                }
+            });
+            selectIoThread().register(channel);
+        }
+
+        /** Typically the process is out of file descriptors; accepting again at once would spin. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause instanceof Error) {
+                loop.reportFatalError(cause);
+            }
+            LOG.warn("Cannot accept a connection on {}: {}", address, cause.toString());
+            context.channel().config().setAutoRead(false);
+            loop.schedule(ACCEPT_BACKOFF_NS, () -> context.channel().config().setAutoRead(true));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.gangway.runtime.tls;
+
+import dev.gangway.runtime.Role;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** The certificate and key of a node or client, and the certificate authorities that it trusts. */
+public final class TlsCredentials {
+    private final KeyManager keyManager;
+    private final X509ExtendedTrustManager trustManager;
+    private final Set<Role> roles;
+
+    private TlsCredentials(KeyManager keyManager, X509ExtendedTrustManager trustManager, Set<Role> roles) {
+        this.keyManager = keyManager;
+        this.trustManager = trustManager;
+        this.roles = roles;
+    }
+
+    /**
+     * Reads PEM files.
+     *
+     * @param certificateFile the certificate, followed by any intermediate certificates
+     * @param keyFile its unencrypted private key
+     * @throws IOException with a message that names the file and the cause
+     */
+    public static TlsCredentials load(Path caFile, Path certificateFile, Path keyFile) throws IOException {
+        for (Path file : new Path[] {caFile, certificateFile, keyFile}) {
+            if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+                throw new IOException("TLS file " + file + " does not exist or is not readable");
+            }
+        }
+        return PemLoader.load(caFile, certificateFile, keyFile);
+    }
+
+    public KeyManager getKeyManager() {
+        return keyManager;
+    }
+
+    /** Trusts every certificate of the certificate authorities. */
+    public TrustManager getTrustManager() {
+        return trustManager;
+    }
+
+    /** Trusts only those that grant {@link Role#NODE}. */
+    public TrustManager getNodeTrustManager() {
+        return new NodeTrustManager(trustManager);
+    }
+
+    /** The roles of this side's own certificate. */
+    public Set<Role> getRoles() {
+        return roles;
+    }
+
+    /** For a port that clients use. The caller must require a client certificate, and check its roles. */
+    public SSLContext createServerContext() {
+        return createContext(getTrustManager());
+    }
+
+    /** For a connection to a node. */
+    public SSLContext createClientContext() {
+        return createContext(getNodeTrustManager());
+    }
+
+    private SSLContext createContext(TrustManager peerTrustManager) {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {keyManager}, new TrustManager[] {peerTrustManager}, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JVM does not support TLS", e);
+        }
+    }
+
+    /** Netty offers its PEM parser to subclasses only. */
+    private abstract static class PemLoader extends SslContext {
+        static TlsCredentials load(Path caFile, Path certificateFile, Path keyFile) throws IOException {
+            X509Certificate[] authorities = readCertificates(caFile);
+            X509Certificate[] chain = readCertificates(certificateFile);
+            PrivateKey key = readKey(keyFile);
+            try {
+                KeyManager keyManager = buildKeyManagerFactory(chain, null, key, null, null, null)
+                        .getKeyManagers()[0];
+                X509ExtendedTrustManager trustManager = (X509ExtendedTrustManager)
+                        buildTrustManagerFactory(authorities, null, null).getTrustManagers()[0];
+                trustManager.checkClientTrusted(chain, key.getAlgorithm());
+                return new TlsCredentials(keyManager, trustManager, CertificateRoles.getRoles(chain[0]));
+            } catch (GeneralSecurityException e) {
+                throw new IOException(
+                        "certificate " + certificateFile + " is not a valid client certificate under " + caFile + ": "
+                                + e.getMessage(),
+                        e);
+            }
+        }
+
+        private static X509Certificate[] readCertificates(Path file) throws IOException {
+            try {
+                return toX509Certificates(file.toFile());
+            } catch (CertificateException e) {
+                throw new IOException("TLS file " + file + " contains no valid PEM certificate", e);
+            }
+        }
+
+        private static PrivateKey readKey(Path file) throws IOException {
+            try {
+                return toPrivateKey(file.toFile(), null);
+            } catch (GeneralSecurityException e) {
+                throw new IOException("TLS file " + file + " contains no unencrypted PEM private key", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package dev.gangway.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class NettyRuntimeTest {
+    private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+    private final NettyRuntime runtime = new NettyRuntime(null, fatalErrors::add);
+
+    @AfterEach
+    void closeRuntime() {
+        runtime.close();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void echoesFramesOfEverySizeInOrder(int ioThreadCount) throws Exception {
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        Address address = listen(environment, EchoListener::new);
+        Random random = new Random(1);
+        List<byte[]> expected = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            expected.add(new byte[index == 250 ? 20 << 20 : random.nextInt(1 << random.nextInt(20))]);
+            random.nextBytes(expected.get(index));
+        }
+        RecordingListener client = new RecordingListener();
+        Connection connection = callOnLoop(environment, () -> {
+            Connection opened = environment.network().connect(new Address("localhost", address.port()), client);
+            expected.forEach(frame -> opened.send(Unpooled.wrappedBuffer(frame)));
+            return opened;
+        });
+        for (byte[] frame : expected) {
+            assertThat(client.frames.take()).isEqualTo(frame);
+        }
+        await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void deliversFramesThatWereSentBeforeClose(int ioThreadCount) throws Exception {
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        RecordingListener server = new RecordingListener();
+        Address address = listen(environment, connection -> {
+            connection.send(Unpooled.wrappedBuffer(new byte[] {7}));
+            connection.close();
+            return server;
+        });
+        RecordingListener client = new RecordingListener();
+        callOnLoop(environment, () -> environment.network().connect(address, client));
+        client.closed.get();
+        assertThat(client.frames).containsExactly(new byte[] {7});
+        assertThat(server.closed).isNotDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void disabledReadingBacksUpToTheSender(int ioThreadCount) throws Exception {
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        RecordingListener server = new RecordingListener();
+        CompletableFuture<Connection> accepted = new CompletableFuture<>();
+        Address address = listen(environment, connection -> {
+            connection.setReadEnabled(false);
+            accepted.complete(connection);
+            return server;
+        });
+        Connection sender =
+                callOnLoop(environment, () -> environment.network().connect(address, new RecordingListener()));
+        Connection receiver = accepted.get();
+        environment.loop().execute(() -> {
+            for (int index = 0; index < 64; index++) {
+                sender.send(Unpooled.wrappedBuffer(new byte[1 << 20]));
+            }
+        });
+        assertThat(server.frames.poll(200, TimeUnit.MILLISECONDS)).isNull();
+        assertThat(callOnLoop(environment, sender::getPendingBytes)).isPositive();
+        environment.loop().execute(() -> receiver.setReadEnabled(true));
+        await().until(() -> server.frames.size() == 64);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, (64 << 20) + 1, 1})
+    void malformedInputClosesOnlyItsConnection(int frameLength) throws Exception {
+        Environment environment = runtime.createEnvironment("test", 1);
+        RecordingListener server = new RecordingListener() {
+            @Override
+            public void onFrame(ByteBuf frame) {
+                throw new MalformedFrameException("expected by the test");
+            }
+        };
+        Address address = listen(environment, connection -> server);
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.getOutputStream()
+                    .write(ByteBufUtil.getBytes(
+                            Unpooled.buffer().writeInt(frameLength).writeByte(0)));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        server.closed.get();
+    }
+
+    @Test
+    void reportsRefusedConnectionAsClose() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        Address address = findFreeAddress();
+        RecordingListener client = new RecordingListener();
+        ByteBuf frame = Unpooled.buffer().writeZero(10_000);
+        environment
+                .loop()
+                .execute(() -> environment.network().connect(address, client).send(frame));
+        client.closed.get();
+        assertThat(frame.refCnt()).isZero();
+    }
+
+    @Test
+    void listenNamesTheAddressThatIsInUse() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        Address address = listen(environment, EchoListener::new);
+        assertThatThrownBy(() -> listen(environment, address, EchoListener::new))
+                .cause()
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("cannot listen on address=" + address);
+    }
+
+    @Test
+    void runsTimersInDeadlineOrderAndSkipsCanceledOnes() {
+        EventLoop loop = runtime.createEnvironment("test", 0).loop();
+        List<String> events = new CopyOnWriteArrayList<>();
+        loop.execute(() -> {
+            loop.schedule(0, () -> events.add("first"));
+            loop.schedule(100_000, () -> events.add("canceled")).cancel();
+            loop.schedule(200_000, () -> events.add("second"));
+        });
+        await().untilAsserted(() -> assertThat(events).containsExactly("first", "second"));
+    }
+
+    @Test
+    void passesEscapedExceptionsToTheFatalErrorHandler() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        environment.loop().execute(() -> {
+            throw new OutOfMemoryError("in task");
+        });
+        assertThat(fatalErrors.take()).hasMessage("in task");
+        Address address = listen(environment, connection -> new RecordingListener() {
+            @Override
+            public void onFrame(ByteBuf frame) {
+                throw new IllegalStateException("in listener");
+            }
+        });
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            new DataOutputStream(socket.getOutputStream()).writeInt(0);
+            assertThat(fatalErrors.take()).hasMessage("in listener");
+        }
+    }
+
+    private static Address listen(Environment environment, Function<Connection, Connection.Listener> acceptor)
+            throws IOException {
+        return listen(environment, findFreeAddress(), acceptor);
+    }
+
+    private static Address listen(
+            Environment environment, Address address, Function<Connection, Connection.Listener> acceptor) {
+        return callOnLoop(environment, () -> {
+            environment.network().listen(address, acceptor);
+            return address;
+        });
+    }
+
+    private static <T> T callOnLoop(Environment environment, Supplier<T> supplier) {
+        return CompletableFuture.supplyAsync(supplier, environment.loop()::execute)
+                .join();
+    }
+
+    /** Below the ephemeral range, so that no outgoing connection takes the port in the meantime. */
+    private static Address findFreeAddress() throws IOException {
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(23_000 + new Random().nextInt(300), 1, InetAddress.getLoopbackAddress())) {
+                return new Address("127.0.0.1", socket.getLocalPort());
+            } catch (BindException e) {
+                // The port is in use; draw another.
+            }
+        }
+    }
+
+    private record EchoListener(Connection connection) implements Connection.Listener {
+        @Override
+        public void onFrame(ByteBuf frame) {
+            connection.send(frame.retain());
+        }
+
+        @Override
+        public void onClose() {}
+    }
+
+    private static class RecordingListener implements Connection.Listener {
+        final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            frames.add(ByteBufUtil.getBytes(frame));
+        }
+
+        @Override
+        public void onClose() {
+            closed.complete(null);
+        }
+    }
+}
