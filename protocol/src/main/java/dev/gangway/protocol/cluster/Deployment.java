@@ -28,6 +28,13 @@ public record Deployment(
         CommittedEpoch base) {
     public static final int NO_TOPIC = -1;
 
+    public Stage findStage(int stageId) {
+        return stages.stream()
+                .filter(stage -> stage.stageId() == stageId)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot. */
     public record Member(String workerId, int loopIndex, Address address, int taskCount) {}
 

@@ -91,8 +91,13 @@ public sealed interface NodeMessage {
             List<String> unreachablePeers)
             implements NodeMessage {}
 
+    /** A worker's message about one attempt. */
+    sealed interface AttemptReport extends NodeMessage {
+        long attempt();
+    }
+
     /** All members of this worker are ready for {@link CoordinatorMessage.Start}. No task has run. */
-    record Prepared(long attempt) implements NodeMessage {}
+    record Prepared(long attempt) implements AttemptReport {}
 
     /**
      * The member's rows and changelog blocks of {@code epoch}, and of all earlier epochs, are durable. After a new
@@ -111,7 +116,7 @@ public sealed interface NodeMessage {
             long watermark,
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions)
-            implements NodeMessage {}
+            implements AttemptReport {}
 
     /**
      * The worker cannot continue {@code attempt}.
@@ -120,7 +125,7 @@ public sealed interface NodeMessage {
      * @param fatal true if a restart would fail again, so the job becomes FAILED until it is resumed
      */
     record AttemptFailed(
-            long attempt, String reason, @Nullable String peer, boolean fatal) implements NodeMessage {}
+            long attempt, String reason, @Nullable String peer, boolean fatal) implements AttemptReport {}
 
     /** Every key group of the {@link CoordinatorMessage.Preload} with {@code preloadId} has caught up. */
     record Preloaded(long jobId, long preloadId) implements NodeMessage {}

@@ -1,0 +1,56 @@
+package dev.gangway.shuffle;
+
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** The receiving side of one hop of one round: the barriers of its senders, and the credit owed to each. */
+final class InboundHop {
+    private final ShuffleLinks links;
+    private final int round;
+    private final int hop;
+    private final int[] senders;
+    private final int[] consumedBytes;
+    private final BarrierMerger barriers;
+
+    InboundHop(ShuffleLinks links, int round, int hop, int[] senders, long baseEpoch) {
+        this.links = links;
+        this.round = round;
+        this.hop = hop;
+        this.senders = senders;
+        consumedBytes = new int[senders.length];
+        barriers = new BarrierMerger(senders, baseEpoch);
+    }
+
+    BarrierMerger getBarriers() {
+        return barriers;
+    }
+
+    int findSenderPosition(int sender) {
+        int position = Arrays.binarySearch(senders, sender);
+        if (position < 0) {
+            throw new MalformedFrameException("member=" + sender + " is no sender of round=" + round + " hop=" + hop);
+        }
+        return position;
+    }
+
+    void countConsumedBytes(int senderPosition, int byteCount) {
+        consumedBytes[senderPosition] += byteCount;
+    }
+
+    /** Returns credit in steps of half a window, so light traffic causes almost no credit messages. */
+    void returnCredit(int senderPosition) {
+        int byteCount = consumedBytes[senderPosition];
+        if (byteCount >= links.getCreditBytes() / 2) {
+            consumedBytes[senderPosition] = 0;
+            ByteBuf frame = links.startFrame(FrameHeader.CREDIT, round, hop, FrameHeader.BODY_OFFSET + Integer.BYTES);
+            links.send(senders[senderPosition], frame.writeInt(byteCount));
+        }
+    }
+
+    void returnAllCredit() {
+        for (int position = 0; position < senders.length; position++) {
+            returnCredit(position);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.gangway.shuffle;
+
+import dev.gangway.runtime.Address;
+import java.util.List;
+
+/**
+ * One member's view of an attempt's shuffle. All members must agree on everything but {@code memberIndex}.
+ *
+ * @param addresses of each member
+ * @param roundCount the number of chained all-to-all exchanges
+ * @param baseEpoch the first barrier has the next epoch
+ * @param memoryBytes for the frames that a member has in flight or queued
+ */
+public record ShuffleConfig(
+        long attempt,
+        int memberIndex,
+        List<Address> addresses,
+        Grid grid,
+        int roundCount,
+        long baseEpoch,
+        long memoryBytes) {
+    /** The window of one channel. Half of the memory is in flight and half is queued. */
+    int computeCreditBytes() {
+        int channelCount = grid.columnCount() + grid.listColumn(0).length;
+        return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * roundCount * channelCount)));
+    }
+}

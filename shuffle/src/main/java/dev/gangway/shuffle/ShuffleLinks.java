@@ -1,0 +1,68 @@
+package dev.gangway.shuffle;
+
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one member in one attempt. The first frame to a peer fixes the connection for the whole attempt,
+ * so frames arrive in order and without gaps, or the attempt fails.
+ */
+final class ShuffleLinks {
+    private final ShuffleTransport transport;
+    private final ShuffleConfig config;
+    private final Consumer<ByteBuf> localReceiver;
+    private final @Nullable Connection[] connections;
+    private final int creditBytes;
+
+    ShuffleLinks(ShuffleTransport transport, ShuffleConfig config, Consumer<ByteBuf> localReceiver) {
+        this.transport = transport;
+        this.config = config;
+        this.localReceiver = localReceiver;
+        connections = new Connection[config.addresses().size()];
+        creditBytes = config.computeCreditBytes();
+    }
+
+    EventLoop getLoop() {
+        return transport.getEnvironment().loop();
+    }
+
+    int getMemberCount() {
+        return connections.length;
+    }
+
+    int getCreditBytes() {
+        return creditBytes;
+    }
+
+    ByteBuf startFrame(int type, int round, int hop, int capacity) {
+        ByteBuf frame = transport.getEnvironment().network().getAllocator().buffer(capacity);
+        return FrameHeader.write(frame, type, config.attempt(), config.memberIndex(), round, hop);
+    }
+
+    /** A frame for this member itself is received inside the call. */
+    void send(int peer, ByteBuf frame) {
+        if (peer == config.memberIndex()) {
+            try {
+                localReceiver.accept(frame);
+            } finally {
+                frame.release();
+            }
+            return;
+        }
+        Connection connection = connections[peer];
+        if (connection == null) {
+            connection = transport.getOrConnect(config.addresses().get(peer));
+            connections[peer] = connection;
+        }
+        connection.send(frame);
+    }
+
+    /** The member that this attempt sends to over {@code connection}, or -1. */
+    int findPeer(Connection connection) {
+        return Arrays.asList(connections).indexOf(connection);
+    }
+}

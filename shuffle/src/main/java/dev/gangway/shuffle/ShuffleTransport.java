@@ -1,0 +1,138 @@
+package dev.gangway.shuffle;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one data loop to the others. All jobs, rounds and attempts share them. */
+public final class ShuffleTransport {
+    /** A connection that was silent for this long may be in TCP backoff, or lead to a host that has restarted. */
+    private static final long STALE_CONNECTION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_ADDRESS_BYTES = 512;
+
+    private final Environment environment;
+    private final Address address;
+    private final Map<String, Link> linksByAddress = new HashMap<>();
+    private final Map<Long, Shuffle> shufflesByAttempt = new TreeMap<>();
+
+    public ShuffleTransport(Environment environment, Address address) {
+        this.environment = environment;
+        this.address = address;
+    }
+
+    public void start() {
+        environment.network().listen(address, connection -> {
+            Link link = new Link();
+            link.connection = connection;
+            return link;
+        });
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    void addShuffle(long attempt, Shuffle shuffle) {
+        shufflesByAttempt.put(attempt, shuffle);
+    }
+
+    void removeShuffle(long attempt) {
+        shufflesByAttempt.remove(attempt);
+    }
+
+    /** Opens a connection for a new attempt, unless one is open and has recently carried frames. */
+    void prepareConnection(Address peer) {
+        Link link = linksByAddress.get(peer.toString());
+        if (link != null
+                && environment.loop().getNanoTime() - link.lastReceiveNs > STALE_CONNECTION_NS
+                && shufflesByAttempt.values().stream()
+                        .noneMatch(shuffle -> shuffle.usesConnection(link.getConnection()))) {
+            link.getConnection().close();
+            linksByAddress.remove(peer.toString());
+        }
+        getOrConnect(peer);
+    }
+
+    Connection getOrConnect(Address peer) {
+        Link link = linksByAddress.get(peer.toString());
+        if (link == null) {
+            link = new Link();
+            link.connection = environment.network().connect(peer, link);
+            link.registerPeer(peer.toString());
+            ByteBuf hello = environment
+                    .network()
+                    .getAllocator()
+                    .buffer()
+                    .writeByte(FrameHeader.VERSION)
+                    .writeByte(FrameHeader.HELLO);
+            hello.writeCharSequence(address.toString(), StandardCharsets.UTF_8);
+            link.getConnection().send(hello);
+        }
+        return link.getConnection();
+    }
+
+    private final class Link implements Connection.Listener {
+        @Nullable
+        Connection connection;
+
+        @Nullable
+        String peerAddress;
+
+        long lastReceiveNs = environment.loop().getNanoTime();
+
+        Connection getConnection() {
+            return Objects.requireNonNull(connection);
+        }
+
+        void registerPeer(String peer) {
+            peerAddress = peer;
+            linksByAddress.put(peer, this);
+        }
+
+        @Override
+        public void onFrame(ByteBuf received) {
+            ByteBuf frame = received.slice();
+            lastReceiveNs = environment.loop().getNanoTime();
+            FrameHeader.requireBytes(frame, FrameHeader.ATTEMPT_OFFSET);
+            int version = frame.getUnsignedByte(0);
+            int type = frame.getUnsignedByte(FrameHeader.TYPE_OFFSET);
+            if (version != FrameHeader.VERSION || type > FrameHeader.CREDIT) {
+                throw new MalformedFrameException("unsupported shuffle frame version=" + version + " type=" + type);
+            }
+            if (peerAddress == null) {
+                if (type != FrameHeader.HELLO || frame.readableBytes() > MAX_ADDRESS_BYTES) {
+                    throw new MalformedFrameException("a shuffle connection must begin with the peer's address");
+                }
+                registerPeer(frame.skipBytes(FrameHeader.ATTEMPT_OFFSET).toString(StandardCharsets.UTF_8));
+                return;
+            }
+            FrameHeader.requireBytes(frame, FrameHeader.BODY_OFFSET);
+            // No member sends before all have prepared, so an unknown attempt has ended.
+            Shuffle shuffle = shufflesByAttempt.get(frame.getLong(FrameHeader.ATTEMPT_OFFSET));
+            if (shuffle != null) {
+                shuffle.receiveFrame(frame);
+            }
+        }
+
+        @Override
+        public void onClose() {
+            if (peerAddress != null) {
+                linksByAddress.remove(peerAddress, this);
+            }
+            for (Shuffle shuffle : List.copyOf(shufflesByAttempt.values())) {
+                shuffle.handleClose(getConnection());
+            }
+        }
+    }
+}
