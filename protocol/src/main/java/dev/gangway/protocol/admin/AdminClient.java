@@ -1,0 +1,201 @@
+package dev.gangway.protocol.admin;
+
+import dev.gangway.runtime.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client of the HTTP API, with the commands of {@link AdminService}. It finds the active coordinator and
+ * repeats a request, with its request id, through a failover. Every failure is an {@link AdminException}; after {@code
+ * UNAVAILABLE} a change may or may not have been applied. Thread-safe.
+ */
+public final class AdminClient {
+    public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(15);
+
+    /** A request without a response by then is repeated, because the leader may be paused. */
+    private static final int ATTEMPT_TIMEOUT_MS = 3000;
+
+    private static final int RETRY_DELAY_MS = 50;
+
+    /** Covers a resume, which waits for the job's state to be restored. */
+    private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(5);
+
+    private final AdminTransport transport;
+    private final LeaderLocator locator;
+    private final Duration leaderTimeout;
+
+    public AdminClient(List<Address> httpAddresses) {
+        this(httpAddresses, DEFAULT_LEADER_TIMEOUT, null);
+    }
+
+    /**
+     * Creates a client without connecting.
+     *
+     * @param leaderTimeout how long a request waits while no coordinator is active, or the active one is unavailable
+     * @param sslContext null for plain HTTP
+     */
+    public AdminClient(List<Address> httpAddresses, Duration leaderTimeout, @Nullable SSLContext sslContext) {
+        if (httpAddresses.isEmpty()) {
+            throw new IllegalArgumentException("httpAddresses must name at least one coordinator");
+        }
+        this.leaderTimeout = leaderTimeout;
+        transport = new AdminTransport(sslContext);
+        locator = new LeaderLocator(transport, httpAddresses);
+    }
+
+    public static String createRequestId() {
+        return UUID.randomUUID().toString();
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return callLeader(AdminEndpoint.GET_CLUSTER_STATUS, "", ClusterStatus.class);
+    }
+
+    public JobStatus submitJob(AdminRequest.SubmitJob request) {
+        return callLeader(AdminEndpoint.SUBMIT_JOB, request, JobStatus.class);
+    }
+
+    public JobStatus updateJob(AdminRequest.UpdateJob request) {
+        return callLeader(AdminEndpoint.UPDATE_JOB, request, JobStatus.class);
+    }
+
+    public JobStatus cancelJob(AdminRequest.ChangeJob request) {
+        return callLeader(AdminEndpoint.CANCEL_JOB, request, JobStatus.class);
+    }
+
+    public JobStatus suspendJob(AdminRequest.ChangeJob request) {
+        return callLeader(AdminEndpoint.SUSPEND_JOB, request, JobStatus.class);
+    }
+
+    public JobStatus resumeJob(AdminRequest.ChangeJob request) {
+        return callLeader(AdminEndpoint.RESUME_JOB, request, JobStatus.class);
+    }
+
+    public JobStatus getJobStatus(String name) {
+        return callLeader(AdminEndpoint.GET_JOB_STATUS, name, JobStatus.class);
+    }
+
+    public List<JobStatus> listJobs() {
+        return List.of(callLeader(AdminEndpoint.LIST_JOBS, "", JobStatus[].class));
+    }
+
+    public TopicStatus createTopic(AdminRequest.CreateTopic request) {
+        return callLeader(AdminEndpoint.CREATE_TOPIC, request, TopicStatus.class);
+    }
+
+    public TopicStatus alterTopic(AdminRequest.AlterTopic request) {
+        return callLeader(AdminEndpoint.ALTER_TOPIC, request, TopicStatus.class);
+    }
+
+    public void deleteTopic(AdminRequest.DeleteTopic request) {
+        callLeader(AdminEndpoint.DELETE_TOPIC, request, Object.class);
+    }
+
+    public TopicStatus describeTopic(String name) {
+        return callLeader(AdminEndpoint.DESCRIBE_TOPIC, name, TopicStatus.class);
+    }
+
+    public List<TopicStatus> listTopics() {
+        return List.of(callLeader(AdminEndpoint.LIST_TOPICS, "", TopicStatus[].class));
+    }
+
+    public TopicSchema getTopicSchema(String name) {
+        return callLeader(AdminEndpoint.GET_TOPIC_SCHEMA, name, TopicSchema.class);
+    }
+
+    public NodeStatus drainNode(AdminRequest.ChangeNode request) {
+        return callLeader(AdminEndpoint.DRAIN_NODE, request, NodeStatus.class);
+    }
+
+    public NodeStatus undrainNode(AdminRequest.ChangeNode request) {
+        return callLeader(AdminEndpoint.UNDRAIN_NODE, request, NodeStatus.class);
+    }
+
+    public NodeStatus removeNode(AdminRequest.ChangeNode request) {
+        return callLeader(AdminEndpoint.REMOVE_NODE, request, NodeStatus.class);
+    }
+
+    public NodeStatus abandonReplicas(AdminRequest.ChangeNode request) {
+        return callLeader(AdminEndpoint.ABANDON_REPLICAS, request, NodeStatus.class);
+    }
+
+    /** Returns the report of each coordinator that answers. It needs no leader. */
+    public List<CoordinatorStatus> getCoordinatorStatuses() {
+        return probeCoordinators().stream()
+                .map(LeaderLocator.Probe::status)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /**
+     * Lets the reachable coordinators continue from their most complete replica, without those that they wait for.
+     * Commits that only the missing coordinators hold are lost. Fails with {@code CONFLICT} if the cluster has a leader
+     * or no majority is reachable. Returns before the recovery is complete.
+     */
+    public void forceRecovery() {
+        Address address = probeCoordinators().stream()
+                .filter(probe -> probe.status() != null)
+                .findFirst()
+                .orElseThrow(() -> new AdminException(AdminError.Kind.UNAVAILABLE, "no coordinator is reachable"))
+                .address();
+        try {
+            transport.exchange(address, AdminEndpoint.FORCE_RECOVERY, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
+        } catch (IOException e) {
+            throw createUnavailableException(address, e);
+        }
+    }
+
+    private List<LeaderLocator.Probe> probeCoordinators() {
+        try {
+            return locator.probeAll();
+        } catch (InterruptedException e) {
+            throw restoreInterrupt();
+        }
+    }
+
+    private <T> T callLeader(AdminEndpoint endpoint, Object argument, Class<T> responseType) {
+        long startNs = System.nanoTime();
+        try {
+            while (true) {
+                Address leader = locator.findLeader(leaderTimeout.toMillis());
+                try {
+                    return transport.exchange(leader, endpoint, argument, responseType, ATTEMPT_TIMEOUT_MS);
+                } catch (AdminException e) {
+                    AdminError.Kind kind = e.getError().kind();
+                    Duration timeout = kind == AdminError.Kind.NOT_LEADER ? COMMAND_TIMEOUT : leaderTimeout;
+                    boolean retriable = kind == AdminError.Kind.NOT_LEADER || kind == AdminError.Kind.UNAVAILABLE;
+                    if (!retriable || hasElapsed(startNs, timeout)) {
+                        throw e;
+                    }
+                } catch (IOException e) {
+                    if (hasElapsed(startNs, endpoint.isCommand() ? COMMAND_TIMEOUT : leaderTimeout)) {
+                        throw createUnavailableException(leader, e);
+                    }
+                }
+                Thread.sleep(RETRY_DELAY_MS);
+            }
+        } catch (InterruptedException e) {
+            throw restoreInterrupt();
+        }
+    }
+
+    private static boolean hasElapsed(long startNs, Duration timeout) {
+        return System.nanoTime() - startNs >= timeout.toNanos();
+    }
+
+    private static AdminException createUnavailableException(Address address, IOException cause) {
+        return new AdminException(
+                AdminError.Kind.UNAVAILABLE, "request to coordinator " + address + " failed: " + cause.getMessage());
+    }
+
+    private static AdminException restoreInterrupt() {
+        Thread.currentThread().interrupt();
+        return new AdminException(AdminError.Kind.UNAVAILABLE, "interrupted while waiting for a coordinator");
+    }
+}

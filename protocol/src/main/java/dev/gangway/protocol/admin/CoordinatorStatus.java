@@ -1,0 +1,16 @@
+package dev.gangway.protocol.admin;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's report about itself. It is available while the cluster has no leader.
+ *
+ * @param leader whether this is the active coordinator
+ * @param leaderId the node id of the active coordinator, if this one knows it
+ * @param recoveryStatus why this coordinator is not yet a voter, such as the peers it waits for; null once it is
+ */
+public record CoordinatorStatus(
+        String nodeId,
+        boolean leader,
+        @Nullable String leaderId,
+        @Nullable String recoveryStatus) {}
