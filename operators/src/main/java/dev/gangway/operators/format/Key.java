@@ -2,6 +2,7 @@ package dev.gangway.operators.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.gangway.protocol.job.JobSpec;
 import java.util.Arrays;
 
 /**
@@ -20,7 +21,7 @@ import java.util.Arrays;
  * </pre>
  */
 public final class Key {
-    public static final int MAX_CONTENT_BYTES = 256;
+    public static final int MAX_CONTENT_BYTES = JobSpec.MAX_KEY_BYTES;
     public static final int MAX_ENCODED_BYTES = MAX_CONTENT_BYTES + 2;
 
     private static final int UUID_TAG = 9;

@@ -24,6 +24,7 @@ public record JobSpec(
     public static final int DEDUPLICATE_STAGE_ID = 0;
     public static final int MAX_STAGE_ID = 254;
     public static final int MAX_KEY_GROUPS = 4096;
+    public static final int MAX_KEY_BYTES = 256;
 
     /** The source stage plus the keyed stages. A job takes {@code parallelism} slots for each. */
     public int countStages() {

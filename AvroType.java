@@ -1,0 +1,156 @@
+package dev.gangway.operators.format;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+
+/** An Avro schema compiled for validating and skipping binary datums without allocation. */
+final class AvroType {
+    private static final int MAX_DEPTH = 200;
+
+    private final Schema.Type type;
+
+    /** The size of a fixed, or the symbol count of an enum. */
+    private final int size;
+
+    /** The fields of a record, the branches of a union, or the element of an array or map. */
+    private AvroType[] children = new AvroType[0];
+
+    /** Whether every datum has zero bytes, so that no input limits how often it can repeat. */
+    private boolean empty;
+
+    private AvroType(Schema schema) {
+        type = schema.getType();
+        size = switch (type) {
+            case FIXED -> schema.getFixedSize();
+            case ENUM -> schema.getEnumSymbols().size();
+            default -> 0;
+        };
+    }
+
+    static AvroType compileSchema(Schema schema) {
+        return compileSchema(schema, new HashMap<>());
+    }
+
+    private static AvroType compileSchema(Schema schema, Map<String, AvroType> recordsByName) {
+        AvroType compiled = new AvroType(schema);
+        if (compiled.type == Schema.Type.RECORD) {
+            AvroType earlier = recordsByName.putIfAbsent(schema.getFullName(), compiled);
+            if (earlier != null) {
+                return earlier;
+            }
+        }
+        List<Schema> children =
+                switch (compiled.type) {
+                    case RECORD ->
+                        schema.getFields().stream().map(Schema.Field::schema).toList();
+                    case UNION -> schema.getTypes();
+                    case ARRAY -> List.of(schema.getElementType());
+                    case MAP -> List.of(schema.getValueType());
+                    default -> List.of();
+                };
+        compiled.children = children.stream()
+                .map(child -> compileSchema(child, recordsByName))
+                .toArray(AvroType[]::new);
+        compiled.empty = switch (compiled.type) {
+            case NULL -> true;
+            case FIXED -> compiled.size == 0;
+            case RECORD -> List.of(compiled.children).stream().allMatch(child -> child.empty);
+            default -> false;
+        };
+        return compiled;
+    }
+
+    /** The key of each symbol of an enum, in order; empty for any other type. */
+    static List<Key> createSymbolKeys(Schema schema) {
+        List<String> symbols = schema.getType() == Schema.Type.ENUM ? schema.getEnumSymbols() : List.of();
+        return symbols.stream().map(symbol -> new Key().setString(symbol)).toList();
+    }
+
+    Schema.Type getType() {
+        return type;
+    }
+
+    /** For a union, reads the branch index and returns that branch; otherwise returns this type. */
+    AvroType readBranch(ByteReader input) {
+        return type == Schema.Type.UNION ? children[readIndex(input, children.length, "union branch")] : this;
+    }
+
+    /** Reads an int, a long or the index of an enum symbol. */
+    long readInteger(ByteReader input) {
+        if (type == Schema.Type.ENUM) {
+            return readIndex(input, size, "enum symbol");
+        }
+        long value = input.readZigzag();
+        if (type == Schema.Type.INT && value != (int) value) {
+            throw new MalformedDataException("int exceeds 32 bits");
+        }
+        return value;
+    }
+
+    /** Skips a string, bytes or fixed, and returns the offset of its content, which ends at the input's position. */
+    int skipContent(ByteReader input) {
+        if (type == Schema.Type.STRING) {
+            return skipString(input);
+        }
+        return input.skipBytes(type == Schema.Type.FIXED ? size : input.readZigzag());
+    }
+
+    void skipDatum(ByteReader input, int depth) {
+        switch (type) {
+            case NULL -> {}
+            case BOOLEAN -> {
+                if ((input.readByte() & ~1) != 0) {
+                    throw new MalformedDataException("boolean is neither 0 nor 1");
+                }
+            }
+            case INT, LONG, ENUM -> readInteger(input);
+            case FLOAT -> input.skipBytes(Float.BYTES);
+            case DOUBLE -> input.skipBytes(Double.BYTES);
+            case STRING, BYTES, FIXED -> skipContent(input);
+            case UNION -> readBranch(input).skipDatum(input, depth);
+            case RECORD -> skipFields(input, depth + 1);
+            case ARRAY, MAP -> skipBlocks(input, depth);
+        }
+    }
+
+    private void skipFields(ByteReader input, int depth) {
+        if (depth > MAX_DEPTH) {
+            throw new MalformedDataException("records are nested more than " + MAX_DEPTH + " deep");
+        }
+        for (int index = 0; index < children.length && !empty; index++) {
+            children[index].skipDatum(input, depth);
+        }
+    }
+
+    private void skipBlocks(ByteReader input, int depth) {
+        AvroType element = children[0];
+        for (long count = input.readZigzag(); count != 0; count = input.readZigzag()) {
+            if (count < 0) {
+                count = -count;
+                input.readZigzag(); // the size of the block in bytes
+            }
+            for (; count != 0 && (type == Schema.Type.MAP || !element.empty); count--) {
+                if (type == Schema.Type.MAP) {
+                    skipString(input);
+                }
+                element.skipDatum(input, depth);
+            }
+        }
+    }
+
+    private static int skipString(ByteReader input) {
+        int start = input.skipBytes(input.readZigzag());
+        Utf8.validateText(input.getArray(), start, input.getPosition() - start);
+        return start;
+    }
+
+    private static int readIndex(ByteReader input, int count, String description) {
+        long index = input.readZigzag();
+        if (index < 0 || index >= count) {
+            throw new MalformedDataException(description + " index is out of range");
+        }
+        return (int) index;
+    }
+}

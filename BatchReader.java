@@ -1,0 +1,79 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.operators.format.BatchDecompressor;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.MalformedDataException;
+import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+
+/** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result. */
+final class BatchReader {
+    private final RecordClassifier classifier;
+    private final ByteWriter storedRecords = new ByteWriter(0);
+    private final BatchDecompressor decompressor = new BatchDecompressor();
+    private final RecordCursor cursor = new RecordCursor();
+    private final BatchSummary summary = new BatchSummary();
+
+    BatchReader(RecordClassifier classifier) {
+        this.classifier = classifier;
+    }
+
+    /** Reads the batch at {@code index} from {@code state.nextOffset} on, and advances that offset. */
+    void readBatch(ByteBuf batches, int index, PartitionState state) {
+        long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
+        long recordCount = batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L;
+        long endOffset = Math.min(baseOffset + recordCount, state.endOffset);
+        long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
+        int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
+        summary.reset(
+                batches.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
+                appendTimeMs,
+                batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET) == 0,
+                (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0);
+
+        String batchFailure = null;
+        try {
+            openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            cursor.validateRecordCount(recordCount);
+        } catch (MalformedDataException e) {
+            batchFailure = "undecodable record batch: " + e.getDetail();
+        }
+        if (batchFailure == null) {
+            readRecords(state, baseOffset, endOffset, appendTimeMs);
+        } else {
+            for (long offset = state.nextOffset; offset < endOffset; offset++) {
+                classifier.reportMalformed(state, offset, batchFailure);
+            }
+        }
+        state.nextOffset = endOffset;
+        state.watermark.observeBatch(summary);
+    }
+
+    private void openRecords(ByteBuf batches, int index, int codec) {
+        int length = RecordBatches.getSize(batches, index) - RecordBatches.HEADER_BYTES;
+        storedRecords.clear();
+        storedRecords.reserveBytes(length);
+        batches.getBytes(index + RecordBatches.HEADER_BYTES, storedRecords.getArray(), 0, length);
+        ByteWriter records =
+                codec == 0 ? storedRecords : decompressor.decompressRecords(codec, storedRecords.getArray(), 0, length);
+        cursor.wrapRecords(records.getArray(), 0, records.getLength());
+    }
+
+    private void readRecords(PartitionState state, long baseOffset, long endOffset, long appendTimeMs) {
+        for (long offset = baseOffset; offset < endOffset; offset++) {
+            try {
+                cursor.readNextRecord();
+            } catch (MalformedDataException e) {
+                if (offset >= state.nextOffset) {
+                    classifier.reportMalformed(state, offset, "undecodable record: " + e.getDetail());
+                }
+                continue;
+            }
+            if (offset >= state.nextOffset) {
+                classifier.classifyRecord(state, offset, appendTimeMs, cursor, summary);
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package dev.gangway.operators.format;
+
+import dev.gangway.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
+
+/** Validates a record's whole value and extracts the fields that a job uses. */
+public interface EventDecoder {
+    static EventDecoder create(JobSpec job) {
+        return switch (job.source().format()) {
+            case AVRO -> new AvroEventDecoder(job);
+            case JSON -> new JsonEventDecoder(job);
+        };
+    }
+
+    /**
+     * Returns the event in an object that the next call overwrites; its value is not set.
+     *
+     * @throws MalformedDataException with the cause and the name of the field
+     */
+    DecodedEvent decodeValue(byte[] value, int offset, int length);
+
+    /** The deduplication key of the last value, even a malformed one; null if there is none or it was not readable. */
+    @Nullable
+    Key getReadableId();
+}

@@ -1,0 +1,134 @@
+package dev.gangway.operators.watermark;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogEvent;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stays {@code max_out_of_orderness} behind the log's clock and behind each producer that holds the watermark.
+ *
+ * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound
+ * computed by {@link #advanceClock} only grows with the clock, because holds only expire, and the bound is always
+ * computed immediately before a batch or log event changes any other state. The watermark is constant within a batch.
+ */
+final class LiveWatermark implements PartitionWatermark {
+    /** How long the watermark waits after an outage, for producers that are not active. */
+    static final long OUTAGE_WAIT_MS = 250;
+
+    /** An outage event this soon after the previous one repeats it. The log repeats at least every 200 ms. */
+    private static final long OUTAGE_REPEAT_MS = 500;
+
+    /** A larger step of the clock at an outage event shows that this shard itself was unavailable. */
+    private static final long UNAVAILABLE_CLOCK_STEP_MS = 100;
+
+    private final JobSpec.Source source;
+    private final List<ProducerActivity> producers = new ArrayList<>();
+    private long watermark = Watermarks.MIN;
+    private long clockMs = Watermarks.MIN;
+    private long lastOutageMs = Watermarks.MIN;
+    private long waitUntilMs = Watermarks.MIN;
+    private long holdingProducerId = NO_PRODUCER;
+
+    LiveWatermark(JobSpec.Source source) {
+        this.source = source;
+    }
+
+    @Override
+    public long getWatermark() {
+        return watermark;
+    }
+
+    @Override
+    public long getHoldingProducerId() {
+        return holdingProducerId;
+    }
+
+    @Override
+    public void advanceClock(long newClockMs) {
+        clockMs = Math.max(clockMs, newClockMs);
+        long boundMs = clockMs;
+        holdingProducerId = NO_PRODUCER;
+        for (int index = 0; index < producers.size(); index++) {
+            ProducerActivity producer = producers.get(index);
+            if (producer.getNewestTimeMs() < boundMs && producer.holdsWatermark(clockMs, lastOutageMs)) {
+                boundMs = producer.getNewestTimeMs();
+                holdingProducerId = producer.getProducerId();
+            }
+        }
+        if (clockMs >= waitUntilMs) {
+            watermark = Math.max(watermark, boundMs - source.maxOutOfOrdernessMs());
+        }
+    }
+
+    @Override
+    public void observeEventTime(long eventTimeMs) {}
+
+    @Override
+    public void observeBatch(BatchSummary batch) {
+        ProducerActivity sender = null;
+        for (int index = producers.size() - 1; index >= 0; index--) {
+            ProducerActivity producer = producers.get(index);
+            if (producer.isObsolete(clockMs, lastOutageMs)) {
+                producers.remove(index);
+            } else if (producer.getProducerId() == batch.producerId) {
+                sender = producer;
+            }
+        }
+        if (sender == null) {
+            sender = new ProducerActivity(source, batch);
+            producers.add(sender);
+        }
+        sender.observeBatch(batch, lastOutageMs);
+    }
+
+    @Override
+    public void observeLogEvent(LogEvent event) {
+        switch (event.kind()) {
+            case OUTAGE -> observeOutage(event.sinceMs(), event.timeMs());
+            case PRODUCER_CLOSED -> {
+                advanceClock(event.timeMs());
+                producers.removeIf(producer -> producer.getProducerId() == event.producerId());
+            }
+        }
+    }
+
+    private void observeOutage(long sinceMs, long timeMs) {
+        advanceClock(sinceMs);
+        for (ProducerActivity producer : producers) {
+            producer.observeOutage(clockMs, lastOutageMs);
+        }
+        // The repeats of another shard's outage must not stop this partition for as long as they last.
+        if (sinceMs - lastOutageMs > OUTAGE_REPEAT_MS || timeMs - sinceMs > UNAVAILABLE_CLOCK_STEP_MS) {
+            waitUntilMs = timeMs + OUTAGE_WAIT_MS;
+        }
+        lastOutageMs = timeMs;
+        clockMs = Math.max(clockMs, timeMs);
+    }
+
+    @Override
+    public void writeState(ByteWriter output) {
+        output.writeZigzag(watermark);
+        output.writeZigzag(clockMs);
+        output.writeZigzag(lastOutageMs);
+        output.writeZigzag(waitUntilMs);
+        output.writeVarint(producers.size());
+        for (ProducerActivity producer : producers) {
+            producer.writeState(output, clockMs);
+        }
+    }
+
+    @Override
+    public void readState(ByteReader input) {
+        watermark = input.readZigzag();
+        clockMs = input.readZigzag();
+        lastOutageMs = input.readZigzag();
+        waitUntilMs = input.readZigzag();
+        for (long count = input.readVarint(); count > 0; count--) {
+            producers.add(new ProducerActivity(source, input, clockMs));
+        }
+    }
+}

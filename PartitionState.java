@@ -1,0 +1,75 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.watermark.PartitionWatermark;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+
+/**
+ * The progress of one partition reader.
+ *
+ * <p>A checkpoint's state is a version byte, the end offset, the clock and the watermark's state. The metadata log that
+ * stores it adds the checksum.
+ */
+final class PartitionState {
+    private static final byte STATE_VERSION = 1;
+
+    final int partition;
+    final long endOffset;
+    final long committedWatermark;
+    final PartitionWatermark watermark;
+    final HeldBytes heldBytes = new HeldBytes();
+    long nextOffset;
+    long clockMs = Watermarks.MIN;
+
+    /** The largest effective time of the records that this reader has emitted. */
+    long maxEffectiveTime = Long.MIN_VALUE;
+
+    PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
+        this.partition = partition;
+        this.nextOffset = nextOffset;
+        this.endOffset = endOffset;
+        this.committedWatermark = committedWatermark;
+        watermark = PartitionWatermark.create(source);
+    }
+
+    static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
+        ByteReader input = new ByteReader().wrap(checkpoint.state(), 0, checkpoint.state().length);
+        byte version = input.readByte();
+        if (version != STATE_VERSION) {
+            throw new IllegalArgumentException("source checkpoint of partition=" + checkpoint.partition()
+                    + " has version=" + version + ", but this build reads version=" + STATE_VERSION);
+        }
+        PartitionState state = new PartitionState(
+                source, checkpoint.partition(), checkpoint.offset(), input.readZigzag(), committedWatermark);
+        state.clockMs = input.readZigzag();
+        state.watermark.readState(input);
+        return state;
+    }
+
+    /** Valid between two batches. */
+    SourceCheckpoint createCheckpoint() {
+        ByteWriter output = new ByteWriter(128);
+        output.writeByte(STATE_VERSION);
+        output.writeZigzag(endOffset);
+        output.writeZigzag(clockMs);
+        watermark.writeState(output);
+        return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
+    }
+
+    /** Accounts for a record and returns true, unless an earlier attempt has committed it. */
+    boolean admitRecord(long effectiveTime, int byteCount) {
+        if (effectiveTime < committedWatermark) {
+            return false;
+        }
+        maxEffectiveTime = Math.max(maxEffectiveTime, effectiveTime);
+        heldBytes.addRecord(effectiveTime, byteCount);
+        return true;
+    }
+
+    boolean isFinished() {
+        return nextOffset >= endOffset;
+    }
+}

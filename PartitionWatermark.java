@@ -1,0 +1,43 @@
+package dev.gangway.operators.watermark;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.log.LogEvent;
+
+/**
+ * The watermark of one input partition. It never decreases, and its value at a record depends only on the job file and
+ * on the batches and log events before that record: additional {@link #advanceClock} calls change nothing.
+ *
+ * <p>For each batch, call {@link #advanceClock} with its append time, then {@link #observeEventTime} after each record
+ * that is neither malformed nor future, then {@link #observeBatch}.
+ */
+public interface PartitionWatermark {
+    long NO_PRODUCER = -1;
+
+    static PartitionWatermark create(JobSpec.Source source) {
+        return switch (source.mode()) {
+            case LIVE -> new LiveWatermark(source);
+            case BACKFILL -> new BackfillWatermark(source.maxOutOfOrdernessMs());
+        };
+    }
+
+    long getWatermark();
+
+    /** The producer that keeps the watermark furthest behind the log's clock, or {@link #NO_PRODUCER}. */
+    long getHoldingProducerId();
+
+    /** Requires that every log event up to {@code clockMs}, and every batch before it, has been observed. */
+    void advanceClock(long clockMs);
+
+    void observeEventTime(long eventTimeMs);
+
+    void observeBatch(BatchSummary batch);
+
+    void observeLogEvent(LogEvent event);
+
+    void writeState(ByteWriter output);
+
+    /** Restores a new instance from the output of {@link #writeState}. */
+    void readState(ByteReader input);
+}

@@ -1,0 +1,151 @@
+package dev.gangway.operators.watermark;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+
+/**
+ * Decides whether one producer holds one partition's watermark. journal/active-producers.md compares the alternatives.
+ *
+ * <p>A producer earns a millisecond of credit for each millisecond in which it appends regularly to all partitions,
+ * and is active while it has enough. A longer gap costs credit only if the batch after it is fresh, which shows that
+ * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for.
+ *
+ * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
+ * producer_timeout}, until it has caught up.
+ */
+final class ProducerActivity {
+    private static final long REGULAR_GAP_MS = 50;
+    private static final long LONG_GAP_MS = 200;
+
+    /** One second, less the first and the last gap. */
+    private static final long ACTIVE_CREDIT_MS = 1000 - 2 * REGULAR_GAP_MS;
+
+    private static final long MAX_CREDIT_MS = 3000;
+    private static final long GAP_PENALTY_MS = 1000;
+
+    /** A producer is slowest while it starts, so a new one is active after about 250 ms. */
+    private static final long INITIAL_CREDIT_MS = ACTIVE_CREDIT_MS - LONG_GAP_MS - REGULAR_GAP_MS;
+
+    /** This many long gaps in a row are the producer's cadence, even if its batches are old. */
+    private static final long MAX_CONSECUTIVE_LONG_GAPS = 5;
+
+    private final JobSpec.Source source;
+    private final long producerId;
+    private long lastAppendMs;
+    private long newestTimeMs = Watermarks.MIN;
+
+    /** The append time of the last batch that raised {@code newestTimeMs}. */
+    private long lastProgressMs;
+
+    /** The append time of the last batch after which the producer was active. */
+    private long lastActiveMs = Watermarks.MIN;
+
+    private long creditMs;
+    private long longGapCount;
+    private boolean outageProtected;
+
+    ProducerActivity(JobSpec.Source source, BatchSummary firstBatch) {
+        this.source = source;
+        producerId = firstBatch.producerId;
+        lastAppendMs = firstBatch.appendTimeMs;
+        lastProgressMs = firstBatch.appendTimeMs;
+        creditMs = firstBatch.firstOfProducer ? INITIAL_CREDIT_MS : 0;
+    }
+
+    /** Reads the output of {@link #writeState}. */
+    ProducerActivity(JobSpec.Source source, ByteReader input, long clockMs) {
+        this.source = source;
+        producerId = input.readZigzag();
+        lastAppendMs = clockMs - input.readZigzag();
+        newestTimeMs = clockMs - input.readZigzag();
+        lastProgressMs = clockMs - input.readZigzag();
+        lastActiveMs = clockMs - input.readZigzag();
+        creditMs = input.readVarint();
+        longGapCount = input.readVarint();
+        outageProtected = input.readByte() != 0;
+    }
+
+    void writeState(ByteWriter output, long clockMs) {
+        output.writeZigzag(producerId);
+        output.writeZigzag(clockMs - lastAppendMs);
+        output.writeZigzag(clockMs - newestTimeMs);
+        output.writeZigzag(clockMs - lastProgressMs);
+        output.writeZigzag(clockMs - lastActiveMs);
+        output.writeVarint(creditMs);
+        output.writeVarint(longGapCount);
+        output.writeByte(outageProtected ? 1 : 0);
+    }
+
+    long getProducerId() {
+        return producerId;
+    }
+
+    /** The newest {@code min(event time, append time)} of the producer's records. */
+    long getNewestTimeMs() {
+        return newestTimeMs;
+    }
+
+    /** Once false, it stays false for all later clock values, until the next batch or outage. */
+    boolean holdsWatermark(long clockMs, long lastOutageMs) {
+        return (creditMs >= ACTIVE_CREDIT_MS && isWithinTimeout(newestTimeMs, clockMs))
+                || isProtected(clockMs, lastOutageMs);
+    }
+
+    /** Whether the producer holds nothing and has been silent for so long that it must earn its credit again. */
+    boolean isObsolete(long clockMs, long lastOutageMs) {
+        return clockMs - lastAppendMs > LONG_GAP_MS
+                && !isWithinTimeout(lastActiveMs, clockMs)
+                && !isProtected(clockMs, lastOutageMs);
+    }
+
+    /** {@code clockMs} and {@code lastOutageMs} are the values before the outage. */
+    void observeOutage(long clockMs, long lastOutageMs) {
+        outageProtected = isProtected(clockMs, lastOutageMs)
+                || (isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs));
+    }
+
+    void observeBatch(BatchSummary batch, long lastOutageMs) {
+        long appendTimeMs = batch.appendTimeMs;
+        outageProtected = isProtected(appendTimeMs, lastOutageMs);
+        updateCredit(batch, appendTimeMs - lastAppendMs);
+        lastAppendMs = appendTimeMs;
+        if (batch.newestTimeMs > newestTimeMs) {
+            newestTimeMs = batch.newestTimeMs;
+            lastProgressMs = appendTimeMs;
+        }
+        if (creditMs >= ACTIVE_CREDIT_MS) {
+            lastActiveMs = appendTimeMs;
+        }
+        // A producer can stall shortly after an outage has ended, so protection outlasts it by producer_timeout.
+        boolean caughtUp = appendTimeMs - newestTimeMs <= Math.max(source.producerTimeoutMs() / 4, REGULAR_GAP_MS);
+        if (caughtUp && !isWithinTimeout(lastOutageMs, appendTimeMs)) {
+            outageProtected = false;
+        }
+    }
+
+    private void updateCredit(BatchSummary batch, long gapMs) {
+        if (gapMs <= REGULAR_GAP_MS) {
+            longGapCount = 0;
+            if (batch.allPartitions) {
+                creditMs = Math.min(MAX_CREDIT_MS, creditMs + gapMs);
+            }
+        } else if (!outageProtected) {
+            longGapCount = gapMs > LONG_GAP_MS ? longGapCount + 1 : 0;
+            boolean fresh =
+                    batch.oldestTimeMs >= batch.appendTimeMs - Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+            if (fresh || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS) {
+                creditMs = gapMs > LONG_GAP_MS ? 0 : Math.max(0, creditMs - GAP_PENALTY_MS);
+            }
+        }
+    }
+
+    private boolean isProtected(long clockMs, long lastOutageMs) {
+        return outageProtected && clockMs - Math.max(lastProgressMs, lastOutageMs) <= source.failoverTimeoutMs();
+    }
+
+    private boolean isWithinTimeout(long timeMs, long clockMs) {
+        return clockMs - timeMs <= source.producerTimeoutMs();
+    }
+}

@@ -1,0 +1,124 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.EventDecoder;
+import dev.gangway.operators.format.ExceptionRows;
+import dev.gangway.operators.format.ExceptionRows.Reason;
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.MalformedDataException;
+import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each record the first class that applies (malformed, future, expired, late, on time), counts it and emits it. */
+final class RecordClassifier {
+    /** A larger value, which only a compressed batch can hold, would not fit an output batch. */
+    static final int MAX_VALUE_BYTES = 1 << 20;
+
+    private final EventDecoder decoder;
+    private final EventSink sink;
+    private final TimeDetails timeDetails;
+    private final long maxClockSkewMs;
+    private final long expiryMs;
+    private final Map<Reason, Long> countsByReason = new EnumMap<>(Reason.class);
+    private long onTimeCount;
+
+    RecordClassifier(JobSpec job, EventSink sink) {
+        this.sink = sink;
+        decoder = EventDecoder.create(job);
+        timeDetails = new TimeDetails(job);
+        maxClockSkewMs = job.source().maxClockSkewMs();
+        expiryMs = findExpiryMs(job);
+    }
+
+    /** Without deduplication, a record is expired when it is too old for every open window. */
+    private static long findExpiryMs(JobSpec job) {
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+        if (deduplicate != null) {
+            return deduplicate.retentionMs();
+        }
+        return job.windows().stream()
+                .mapToLong(JobSpec.Window::findLargestSizeMs)
+                .max()
+                .orElse(0);
+    }
+
+    /** Classifies the cursor's current record and adds its event time to {@code batch}. */
+    void classifyRecord(PartitionState state, long offset, long appendTimeMs, RecordCursor record, BatchSummary batch) {
+        int length = record.getValueLength();
+        if (length <= 0 || length > MAX_VALUE_BYTES) {
+            reportMalformed(state, offset, describeInvalidLength(length));
+            return;
+        }
+        DecodedEvent event;
+        try {
+            event = decoder.decodeValue(record.getArray(), record.getValueOffset(), length);
+        } catch (MalformedDataException e) {
+            reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
+            return;
+        }
+
+        // The event time may be any long, so it takes part in no arithmetic before these comparisons.
+        long eventTimeMs = event.getEventTimeMs();
+        long watermark = state.watermark.getWatermark();
+        batch.addEventTime(eventTimeMs);
+        if (eventTimeMs > appendTimeMs + maxClockSkewMs) {
+            String detail = timeDetails.describeFuture(eventTimeMs, appendTimeMs);
+            reportException(state, offset, Reason.FUTURE, decoder.getReadableId(), detail);
+            return;
+        }
+        if (eventTimeMs < watermark - expiryMs) {
+            String detail = timeDetails.describeExpired(eventTimeMs, watermark);
+            reportException(state, offset, Reason.EXPIRED, decoder.getReadableId(), detail);
+            return;
+        }
+        boolean late = eventTimeMs < watermark;
+        long effectiveTime = Math.max(eventTimeMs, watermark);
+        if (state.admitRecord(effectiveTime, length)) {
+            if (late) {
+                incrementCount(Reason.LATE);
+            } else {
+                onTimeCount++;
+            }
+            event.setValue(record.getArray(), record.getValueOffset(), length);
+            sink.onEvent(event, effectiveTime, late, state.partition, offset);
+        }
+        state.watermark.observeEventTime(eventTimeMs);
+    }
+
+    private static String describeInvalidLength(int length) {
+        if (length <= 0) {
+            return length < 0 ? "value is null" : "value is empty";
+        }
+        return "value has " + length + " bytes; the limit is " + MAX_VALUE_BYTES;
+    }
+
+    /** Reports a record that has no value to decode. */
+    void reportMalformed(PartitionState state, long offset, String detail) {
+        reportException(state, offset, Reason.MALFORMED, null, detail);
+    }
+
+    private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
+        long watermark = state.watermark.getWatermark();
+        byte[] row = ExceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
+        if (state.admitRecord(watermark, row.length)) {
+            incrementCount(reason);
+            sink.onException(id, watermark, state.partition, offset, row);
+        }
+    }
+
+    private void incrementCount(Reason reason) {
+        countsByReason.merge(reason, 1L, Long::sum);
+    }
+
+    long getOnTimeCount() {
+        return onTimeCount;
+    }
+
+    long getCount(Reason reason) {
+        return countsByReason.getOrDefault(reason, 0L);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.protocol.job.JobSpec;
+
+/** The details of future and expired rows. They omit the event time, since a wrong field may hold a card id. */
+final class TimeDetails {
+    private final String field;
+    private final String expiryName;
+    private final String expiredAdvice;
+
+    TimeDetails(JobSpec job) {
+        field = job.source().eventTimeField();
+        expiryName = job.deduplicate() == null ? "the largest window size" : "deduplicate.retention";
+        expiredAdvice = job.source().mode() == JobSpec.Mode.LIVE
+                ? "for historical data, use source.mode: backfill"
+                : "for unordered data, raise source.max_out_of_orderness";
+    }
+
+    String describeFuture(long eventTimeMs, long appendTimeMs) {
+        return field + " is more than source.max_clock_skew after the append time; "
+                + describeUnit(eventTimeMs, appendTimeMs) + "; check the producer's clock";
+    }
+
+    String describeExpired(long eventTimeMs, long watermark) {
+        return field + " is more than " + expiryName + " before the watermark; " + describeUnit(eventTimeMs, watermark)
+                + "; " + expiredAdvice;
+    }
+
+    private static String describeUnit(long eventTimeMs, long referenceMs) {
+        long magnitude = Math.round(Math.log10((double) eventTimeMs / referenceMs));
+        String expected = "the unit must be epoch milliseconds";
+        if (magnitude == -3) {
+            return "it looks like seconds, but " + expected;
+        } else if (magnitude == 3) {
+            return "it looks like microseconds, but " + expected;
+        }
+        return magnitude == 6 ? "it looks like nanoseconds, but " + expected : expected;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.gangway.operators.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** UTF-8 validation, which allocates only for text that is not ASCII. */
+final class Utf8 {
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
+    private Utf8() {}
+
+    static void validateText(byte[] text, int offset, int length) {
+        int end = offset + length;
+        int index = offset;
+        long bits = 0;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            bits |= Bytes.getLong(text, index);
+        }
+        for (; index < end; index++) {
+            bits |= text[index];
+        }
+        if ((bits & HIGH_BITS) != 0) {
+            try {
+                UTF_8.newDecoder().decode(ByteBuffer.wrap(text, offset, length));
+            } catch (CharacterCodingException e) {
+                throw new MalformedDataException("invalid UTF-8");
+            }
+        }
+    }
+}
