@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,7 @@ final class OutboundHop {
     private long queuedBytes;
 
     /** {@code findPeer} maps each of {@code destinations} to the member that receives its frames. */
-    OutboundHop(
-            ShuffleLinks links, int round, int hop, int[] destinations, java.util.function.IntUnaryOperator findPeer) {
+    OutboundHop(ShuffleLinks links, int round, int hop, int[] destinations, IntUnaryOperator findPeer) {
         this.links = links;
         this.round = round;
         this.hop = hop;

@@ -5,6 +5,7 @@ import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One member's end of an attempt's keyed push shuffle.
@@ -67,7 +68,7 @@ public final class Shuffle {
         }
         transport.addShuffle(config.attempt(), this);
         // Only the lower index connects, so that both directions share one connection.
-        java.util.stream.Stream.of(grid.listRelays(self), sources, column)
+        Stream.of(grid.listRelays(self), sources, column)
                 .flatMapToInt(Arrays::stream)
                 .distinct()
                 .filter(peer -> peer > self)

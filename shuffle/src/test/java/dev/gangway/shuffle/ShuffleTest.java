@@ -1,0 +1,188 @@
+package dev.gangway.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Network;
+import dev.gangway.simulatedruntime.Simulator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ShuffleTest {
+    private static final int PORT = 7000;
+    private static final int MEMORY_BYTES = 1 << 20;
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(1);
+
+    private final Simulator simulator = new Simulator(1);
+    private final List<Member> members = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "5,5", "6,3", "7,3", "10,4", "23,5"})
+    void deliversEveryRecordOnceAndBeforeItsBarrier(int memberCount, int columnCount) {
+        startMembers(new Grid(memberCount, columnCount));
+        Random random = new Random(memberCount);
+        int[][] expectedCounts = new int[memberCount][4];
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            for (Member sender : members) {
+                for (int i = 0; i < 200; i++) {
+                    int destination = random.nextInt(memberCount);
+                    byte[] record = new byte[1 + random.nextInt(i == 0 ? 100_000 : 100)];
+                    record[record.length - 1] = (byte) epoch;
+                    sender.shuffle.send(0, destination, 255, 4095, record, 0, record.length);
+                    expectedCounts[destination][epoch]++;
+                }
+                sender.shuffle.sendBarrier(0, epoch, 100L * epoch + sender.index);
+            }
+        }
+        simulator.runFor(SETTLE_TIME);
+
+        for (Member member : members) {
+            assertThat(member.watermarks).containsExactly(100L, 200L, 300L);
+            assertThat(member.countsAtBarrier).containsExactly(expectedCounts[member.index]);
+            assertThat(member.countsByEpoch).containsExactly(expectedCounts[member.index]);
+        }
+    }
+
+    @Test
+    void pushesRecordsOverBothHopsWhileTheEpochIsOpen() {
+        startMembers(new Grid(4, 2));
+
+        members.get(0).shuffle.send(0, 3, 255, 4095, new byte[] {1}, 0, 1);
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(members.get(3).countsByEpoch[1]).isEqualTo(1);
+        assertThat(members.get(3).watermarks).isEmpty();
+    }
+
+    @Test
+    void boundsTheBytesBehindAPausedReceiverAndStillServesOtherChannels() {
+        startMembers(new Grid(4, 2));
+        simulator.getHost("worker-3").pause();
+        Shuffle sender = members.get(0).shuffle;
+        byte[] record = new byte[1000];
+        int sentCount = 0;
+        for (; sender.isWritable(0) && sentCount < 100_000; sentCount++) {
+            sender.send(0, 3, 255, 4095, record, 0, record.length);
+            simulator.runFor(Duration.ofMillis(1));
+        }
+        sender.send(0, 2, 255, 4095, record, 0, record.length);
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(sentCount * record.length).isLessThan(2 * MEMORY_BYTES);
+        assertThat(members.get(2).countsByEpoch[0]).isEqualTo(1);
+
+        simulator.getHost("worker-3").resume();
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(members.get(3).countsByEpoch[0]).isEqualTo(sentCount);
+        assertThat(sender.isWritable(0)).isTrue();
+    }
+
+    @Test
+    void namesTheMemberWhoseBarrierIsMissingAndReportsItsDeath() {
+        startMembers(new Grid(3, 3));
+        members.get(0).shuffle.sendBarrier(0, 1, 0);
+        members.get(1).shuffle.sendBarrier(0, 1, 0);
+        simulator.runFor(SETTLE_TIME);
+        assertThat(members.get(0).shuffle.listAwaitedMembers(1)).containsExactly(2);
+
+        simulator.getHost("worker-2").kill();
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(members.get(0).failedPeers).containsExactly(2);
+    }
+
+    @Test
+    void closesOnlyTheConnectionThatSendsGarbage() {
+        startMembers(new Grid(2, 2));
+        Network network =
+                simulator.addHost("client").start().createEnvironment().network();
+        Random random = new Random(1);
+        int[] closeCount = {0};
+        for (int i = 0; i < 500; i++) {
+            Connection connection = network.connect(new Address("worker-0", PORT), new Connection.Listener() {
+                @Override
+                public void onFrame(ByteBuf frame) {}
+
+                @Override
+                public void onClose() {
+                    closeCount[0]++;
+                }
+            });
+            byte[] garbage = new byte[random.nextInt(64)];
+            random.nextBytes(garbage);
+            connection.send(Unpooled.buffer()
+                    .writeByte(FrameHeader.VERSION)
+                    .writeByte(FrameHeader.HELLO)
+                    .writeInt(i));
+            connection.send(FrameHeader.write(Unpooled.buffer(), FrameHeader.DATA, 1, 1, 0, 0)
+                    .writeBytes(garbage));
+        }
+        simulator.runFor(SETTLE_TIME);
+        members.forEach(member -> member.shuffle.sendBarrier(0, 1, 5));
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(closeCount[0]).isEqualTo(500);
+        assertThat(members).allSatisfy(member -> assertThat(member.watermarks).containsExactly(5L));
+    }
+
+    private void startMembers(Grid grid) {
+        List<Address> addresses = IntStream.range(0, grid.memberCount())
+                .mapToObj(index -> new Address("worker-" + index, PORT))
+                .toList();
+        List<ShuffleTransport> transports = addresses.stream()
+                .map(address -> new ShuffleTransport(
+                        simulator.addHost(address.host()).start().createEnvironment(), address))
+                .toList();
+        transports.forEach(ShuffleTransport::start);
+        for (int index = 0; index < grid.memberCount(); index++) {
+            members.add(new Member(
+                    transports.get(index), new ShuffleConfig(1, index, addresses, grid, 1, 0, MEMORY_BYTES)));
+        }
+        simulator.runFor(Duration.ofMillis(50));
+    }
+
+    /** Counts records by their last byte, which the tests set to the epoch. */
+    private static final class Member implements Shuffle.Receiver {
+        final int index;
+        final Shuffle shuffle;
+        final int[] countsByEpoch = new int[4];
+        final int[] countsAtBarrier = new int[4];
+        final List<Long> watermarks = new ArrayList<>();
+        final List<Integer> failedPeers = new ArrayList<>();
+
+        Member(ShuffleTransport transport, ShuffleConfig config) {
+            index = config.memberIndex();
+            shuffle = new Shuffle(transport, config, this);
+        }
+
+        @Override
+        public void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+            assertThat(List.of(stageId, keyGroup)).containsExactly(255, 4095);
+            countsByEpoch[record[offset + length - 1]]++;
+        }
+
+        @Override
+        public void onBarrier(int round, long epoch, long watermark) {
+            countsAtBarrier[(int) epoch] = countsByEpoch[(int) epoch];
+            watermarks.add(watermark);
+        }
+
+        @Override
+        public void onCredit() {}
+
+        @Override
+        public void onPeerFailure(int memberIndex) {
+            failedPeers.add(memberIndex);
+        }
+    }
+}
