@@ -17,11 +17,7 @@ final class AvroCountRowEncoder implements CountRowEncoder {
         Schema keySchema = AvroSchemas.removeNullBranch(
                 AvroSchemas.parseSchema(inputSchema).getField(window.keyField()).schema());
         keyType = keySchema.getType();
-        enumSymbols = keyType == Schema.Type.ENUM
-                ? keySchema.getEnumSymbols().stream()
-                        .map(symbol -> new Key().setString(symbol))
-                        .toList()
-                : List.of();
+        enumSymbols = AvroType.createSymbolKeys(keySchema);
         sizeCount = window.sizesMs().size();
     }
 

@@ -20,10 +20,23 @@ public final class RecordCursor {
         return this;
     }
 
+    /** Checks that exactly {@code expectedCount} records follow, without moving the cursor. */
+    public void validateRecordCount(long expectedCount) {
+        record.wrap(records.getArray(), records.getPosition(), records.getRemaining());
+        long count = 0;
+        for (; record.getRemaining() > 0; count++) {
+            record.skipBytes(record.readZigzag());
+        }
+        if (count != expectedCount) {
+            throw new MalformedDataException("found " + count + " records, but the header declares " + expectedCount);
+        }
+    }
+
     public boolean hasNextRecord() {
         return records.getRemaining() > 0;
     }
 
+    /** After a failure within a record of valid length, the next call reads the following record. */
     public void readNextRecord() {
         long length = records.readZigzag();
         int start = records.skipBytes(length);

@@ -159,8 +159,9 @@ final class JsonScanner {
         while (index < lastWord) {
             long word = Bytes.getLong(text, index);
             // A subtraction sets the high bit of a byte that is too small. Only bytes after a match get a wrong borrow.
-            long matches = (word | (word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES))
-                    & HIGH_BITS;
+            long matches =
+                    (word | (word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES))
+                            & HIGH_BITS;
             if (matches != 0) {
                 index += Long.numberOfTrailingZeros(matches) >>> 3;
                 break;

@@ -20,6 +20,7 @@ final class JsonEventDecoder implements EventDecoder {
     private static final class Member {
         final EventField field;
         final byte[] name;
+
         @Nullable
         Token token;
 
