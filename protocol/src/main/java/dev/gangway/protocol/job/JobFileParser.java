@@ -1,0 +1,215 @@
+package dev.gangway.protocol.job;
+
+import dev.gangway.protocol.job.YamlField.Section;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/** Reads a YAML job file, applies the defaults and validates the result. docs/job-file.md describes every field. */
+public final class JobFileParser {
+    private static final int MAX_FILE_BYTES = 256 << 10;
+    private static final long DEFAULT_MAX_OUT_OF_ORDERNESS_MS = 50;
+    private static final long DEFAULT_MAX_CLOCK_SKEW_MS = 60_000;
+    private static final long DEFAULT_PRODUCER_TIMEOUT_MS = 2_000;
+    private static final long DEFAULT_FAILOVER_TIMEOUT_MS = 45_000;
+
+    private JobFileParser() {}
+
+    public static JobSpec parse(Path file) throws JobFileException {
+        Map<String, Integer> linesByPath = new HashMap<>();
+        YamlField root = new YamlField(readYaml(file), linesByPath);
+        try {
+            JobSpec job = readJob(root, file);
+            JobSpecValidator.validateSpec(job);
+            return job;
+        } catch (InvalidJobException e) {
+            throw new JobFileException(file, findLine(linesByPath, e.getFieldPath()), String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The line of the field or, if it has its default value, of the nearest enclosing field. */
+    private static int findLine(Map<String, Integer> linesByPath, String path) {
+        Integer line = linesByPath.get(path);
+        return line != null ? line : findLine(linesByPath, path.substring(0, Math.max(0, path.lastIndexOf('.'))));
+    }
+
+    private static Node readYaml(Path file) throws JobFileException {
+        LoaderOptions options = new LoaderOptions();
+        options.setMergeOnCompose(true);
+        try {
+            Node root = new Yaml(options).compose(new StringReader(readText(file)));
+            if (root == null) {
+                throw new JobFileException(file, "the job file is empty");
+            }
+            return root;
+        } catch (IOException e) {
+            throw new JobFileException(file, describeReadFailure(e));
+        } catch (MarkedYAMLException e) {
+            String context = e.getContextMark() == null
+                    ? ""
+                    : " (" + e.getContext() + " on line " + (e.getContextMark().getLine() + 1) + ")";
+            throw new JobFileException(
+                    file, e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem() + context);
+        } catch (YAMLException e) {
+            throw new JobFileException(file, "invalid YAML: " + e.getMessage());
+        }
+    }
+
+    private static String readText(Path file) throws IOException {
+        byte[] content;
+        try (InputStream input = Files.newInputStream(file)) {
+            content = input.readNBytes(MAX_FILE_BYTES + 1);
+        }
+        if (content.length > MAX_FILE_BYTES) {
+            throw new IOException("the file exceeds the limit of " + MAX_FILE_BYTES + " bytes");
+        }
+        StringWriter text = new StringWriter();
+        try (Reader reader = new UnicodeReader(new ByteArrayInputStream(content))) {
+            reader.transferTo(text);
+        }
+        return text.toString();
+    }
+
+    private static String describeReadFailure(Exception failure) {
+        if (failure instanceof NoSuchFileException) {
+            return "no such file";
+        } else if (failure instanceof AccessDeniedException) {
+            return "permission denied";
+        }
+        return failure instanceof CharacterCodingException ? "not UTF-8 text" : String.valueOf(failure.getMessage());
+    }
+
+    private static JobSpec readJob(YamlField root, Path file) {
+        Section job = root.readSection(
+                "name",
+                "parallelism",
+                "min_parallelism",
+                "max_parallelism",
+                "source",
+                "deduplicate",
+                "windows",
+                "exceptions");
+        String name = job.requireField("name").readText();
+        int parallelism =
+                job.findField("parallelism").map(YamlField::readInteger).orElse(1);
+        int defaultMaxParallelism =
+                Math.min(JobSpec.MAX_KEY_GROUPS, Math.max(4 * parallelism, Math.min(16 * parallelism, 128)));
+        return new JobSpec(
+                name,
+                parallelism,
+                job.findField("min_parallelism").map(YamlField::readInteger).orElse((parallelism + 1) / 2),
+                job.findField("max_parallelism").map(YamlField::readInteger).orElse(defaultMaxParallelism),
+                readSource(job.requireField("source"), file),
+                job.findField("deduplicate").map(JobFileParser::readDeduplicate).orElse(null),
+                job.findField("windows").map(JobFileParser::readWindows).orElse(List.of()),
+                job.findField("exceptions")
+                        .map(field -> field.readSection("output")
+                                .requireField("output")
+                                .readText())
+                        .orElse(name + "-exceptions"));
+    }
+
+    private static JobSpec.Source readSource(YamlField field, Path file) {
+        Section source = field.readSection(
+                "topic",
+                "format",
+                "schema",
+                "event_time",
+                "max_out_of_orderness",
+                "max_clock_skew",
+                "producer_timeout",
+                "failover_timeout",
+                "mode",
+                "start_from");
+        JobSpec.Format format = source.readEnum("format", JobSpec.Format.AVRO);
+        return new JobSpec.Source(
+                source.requireField("topic").readText(),
+                format,
+                source.findField("schema")
+                        .filter(schema -> format == JobSpec.Format.AVRO)
+                        .map(schema -> readSchema(schema, file))
+                        .orElse(null),
+                source.requireField("event_time").readText(),
+                source.readDurationMs("max_out_of_orderness", DEFAULT_MAX_OUT_OF_ORDERNESS_MS),
+                source.readDurationMs("max_clock_skew", DEFAULT_MAX_CLOCK_SKEW_MS),
+                source.readDurationMs("producer_timeout", DEFAULT_PRODUCER_TIMEOUT_MS),
+                source.readDurationMs("failover_timeout", DEFAULT_FAILOVER_TIMEOUT_MS),
+                source.readEnum("mode", JobSpec.Mode.LIVE),
+                source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST));
+    }
+
+    private static String readSchema(YamlField field, Path jobFile) {
+        String name = field.readText();
+        try {
+            return readText(jobFile.resolveSibling(name));
+        } catch (IOException | InvalidPathException e) {
+            throw field.createFailure(
+                    "cannot read '" + name + "', relative to the job file: " + describeReadFailure(e));
+        }
+    }
+
+    private static long readStartFrom(YamlField field) {
+        String text = field.readText();
+        if (text.equalsIgnoreCase("earliest")) {
+            return JobSpec.Source.EARLIEST;
+        } else if (text.equalsIgnoreCase("latest")) {
+            return JobSpec.Source.LATEST;
+        } else if (text.matches("[0-9]{1,18}")) {
+            return Long.parseLong(text);
+        }
+        try {
+            return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            throw field.createTypeFailure(
+                    "earliest, latest, epoch milliseconds or ISO 8601 with an offset, such as 2024-01-31T23:59:00Z");
+        }
+    }
+
+    private static JobSpec.Deduplicate readDeduplicate(YamlField field) {
+        Section stage = field.readSection("key", "retention", "output");
+        return new JobSpec.Deduplicate(
+                stage.requireField("key").readText(),
+                stage.requireField("retention").readDurationMs(),
+                stage.findField("output").map(YamlField::readText).orElse(null));
+    }
+
+    private static List<JobSpec.Window> readWindows(YamlField field) {
+        List<JobSpec.Window> windows = new ArrayList<>();
+        for (YamlField element : field.readList()) {
+            Section stage = element.readSection("key", "sizes", "slide", "emit", "output");
+            List<YamlField> sizes = stage.requireField("sizes").readList();
+            windows.add(new JobSpec.Window(
+                    windows.size() + 1,
+                    stage.requireField("key").readText(),
+                    sizes.stream().map(YamlField::readDurationMs).toList(),
+                    sizes.stream()
+                            .map(size -> "count_" + size.readText().replace(" ", ""))
+                            .toList(),
+                    stage.requireField("slide").readDurationMs(),
+                    stage.readEnum("emit", JobSpec.Emit.ON_EVENT),
+                    stage.requireField("output").readText()));
+        }
+        return List.copyOf(windows);
+    }
+}
