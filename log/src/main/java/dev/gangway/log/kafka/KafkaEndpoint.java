@@ -1,0 +1,60 @@
+package dev.gangway.log.kafka;
+
+import dev.gangway.log.kafka.admin.ConfigHandler;
+import dev.gangway.log.kafka.admin.MetadataHandler;
+import dev.gangway.log.kafka.admin.TopicAdminHandler;
+import dev.gangway.log.kafka.fetch.FetchHandler;
+import dev.gangway.log.kafka.fetch.ListOffsetsHandler;
+import dev.gangway.log.kafka.produce.ProduceHandler;
+import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.ApiTable;
+import dev.gangway.log.kafka.wire.KafkaServer;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Serves the Kafka wire protocol from a {@link PartitionService}.
+ *
+ * <p>The highest versions are the last ones without topic ids, client-side leader epoch validation and static group
+ * membership. No consumer ever sees a record that is later truncated, so it has nothing to validate.
+ *
+ * <p>Thread ownership: the log node's event loop.
+ */
+public final class KafkaEndpoint {
+    private final Address listenAddress;
+    private final PartitionService service;
+    private final FetchHandler fetchHandler;
+    private final KafkaServer server;
+
+    /** Loads the message classes, which is slow, so that no request stalls the event loop for them. */
+    public KafkaEndpoint(String nodeId, Address listenAddress, Environment environment, PartitionService service) {
+        this.listenAddress = listenAddress;
+        this.service = service;
+        EventLoop loop = environment.loop();
+        ClusterViewCache views = new ClusterViewCache(nodeId, service);
+        ProduceHandler produceHandler = new ProduceHandler(service, views, loop.getRandom());
+        TopicAdminHandler topicAdminHandler = new TopicAdminHandler(service, views, loop);
+        fetchHandler = new FetchHandler(service, views, loop);
+
+        ApiTable apis = new ApiTable();
+        apis.add(ApiKeys.PRODUCE, 8, produceHandler::handleProduce);
+        apis.add(ApiKeys.INIT_PRODUCER_ID, 1, produceHandler::handleInitProducerId);
+        apis.add(ApiKeys.FETCH, 11, fetchHandler::handleFetch);
+        apis.add(ApiKeys.LIST_OFFSETS, 5, new ListOffsetsHandler(service, views)::handleListOffsets);
+        apis.add(ApiKeys.METADATA, 8, new MetadataHandler(views)::handleMetadata);
+        apis.add(ApiKeys.CREATE_TOPICS, 4, topicAdminHandler::handleCreateTopics);
+        apis.add(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
+        apis.add(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
+        apis.add(ApiKeys.DESCRIBE_CONFIGS, 2, new ConfigHandler(views)::handleDescribeConfigs);
+        server = new KafkaServer(environment, apis, service);
+    }
+
+    /** Call on the event loop. */
+    public void start() {
+        service.setShardListener(fetchHandler::onShardChanged);
+        server.listen(listenAddress);
+    }
+}

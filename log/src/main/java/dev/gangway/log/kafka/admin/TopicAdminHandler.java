@@ -1,0 +1,180 @@
+package dev.gangway.log.kafka.admin;
+
+import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.Countdown;
+import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Role;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+
+/** Handles CreateTopics and DeleteTopics through the coordinator, and refuses CreatePartitions. */
+public final class TopicAdminHandler {
+    private static final int MAX_TOPICS_PER_REQUEST = 256;
+    private static final int MAX_MESSAGE_LENGTH = 1000;
+    private static final int DEFAULT_PARTITION_COUNT = 1;
+    private static final int MAX_REPLICATION_FACTOR = 3;
+    private static final long VISIBILITY_POLL_INTERVAL_NS = 5_000_000;
+    private static final int VISIBILITY_POLL_COUNT = 400;
+
+    private final PartitionService service;
+    private final ClusterViewCache views;
+    private final EventLoop loop;
+
+    public TopicAdminHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
+        this.service = service;
+        this.views = views;
+        this.loop = loop;
+    }
+
+    public void handleCreateTopics(KafkaRequest<CreateTopicsRequestData> request) {
+        CreateTopicsResponseData response = new CreateTopicsResponseData();
+        Countdown countdown = new Countdown(() -> request.respond(response));
+        boolean validateOnly = request.getBody().validateOnly();
+        for (CreatableTopic topic : request.getBody().topics()) {
+            CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
+            response.topics().add(result);
+            countdown.addPart();
+            applyChange(
+                    () -> {
+                        checkRequest(request, request.getBody().topics().size());
+                        return convertCreation(topic, validateOnly);
+                    },
+                    () -> validateOnly || views.getView().findTopic(topic.name()) != null,
+                    error -> {
+                        result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                        countdown.completePart();
+                    });
+        }
+        countdown.completePart();
+    }
+
+    public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
+        DeleteTopicsResponseData response = new DeleteTopicsResponseData();
+        Countdown countdown = new Countdown(() -> request.respond(response));
+        for (String name : request.getBody().topicNames()) {
+            DeletableTopicResult result = new DeletableTopicResult().setName(name);
+            response.responses().add(result);
+            countdown.addPart();
+            applyChange(
+                    () -> {
+                        checkRequest(request, request.getBody().topicNames().size());
+                        return requestId -> new NodeMessage.DeleteTopic(requestId, name);
+                    },
+                    () -> views.getView().findTopic(name) == null,
+                    error -> {
+                        result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                        countdown.completePart();
+                    });
+        }
+        countdown.completePart();
+    }
+
+    public void handleCreatePartitions(KafkaRequest<CreatePartitionsRequestData> request) {
+        CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+        for (CreatePartitionsTopic topic : request.getBody().topics()) {
+            response.results()
+                    .add(new CreatePartitionsTopicResult()
+                            .setName(topic.name())
+                            .setErrorCode(Errors.INVALID_PARTITIONS.code())
+                            .setErrorMessage("the partition count of a Gangway topic is fixed; create a new topic"));
+        }
+        request.respond(response);
+    }
+
+    /** Reports success only once {@code isVisible}, so that the client's next Metadata request shows the change. */
+    private void applyChange(Change change, BooleanSupplier isVisible, Consumer<ApiError> callback) {
+        LongFunction<NodeMessage> requestFactory;
+        try {
+            requestFactory = change.validateAndConvert();
+        } catch (ApiException e) {
+            callback.accept(createError(Errors.forException(e), String.valueOf(e.getMessage())));
+            return;
+        }
+        service.requestCoordinator(requestFactory, reply -> {
+            if (reply.status() == Reply.Status.OK) {
+                waitUntil(isVisible, VISIBILITY_POLL_COUNT, () -> callback.accept(ApiError.NONE));
+            } else {
+                callback.accept(createError(convertStatus(reply.status()), reply.detail()));
+            }
+        });
+    }
+
+    private void waitUntil(BooleanSupplier condition, int remainingPolls, Runnable action) {
+        if (remainingPolls == 0 || condition.getAsBoolean()) {
+            action.run();
+        } else {
+            loop.schedule(VISIBILITY_POLL_INTERVAL_NS, () -> waitUntil(condition, remainingPolls - 1, action));
+        }
+    }
+
+    private static void checkRequest(KafkaRequest<?> request, int topicCount) {
+        if (!request.hasRole(Role.ADMIN)) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the certificate does not grant the role admin");
+        }
+        if (topicCount > MAX_TOPICS_PER_REQUEST) {
+            throw Errors.INVALID_REQUEST.exception(
+                    "topicCount=" + topicCount + " exceeds the limit of " + MAX_TOPICS_PER_REQUEST + " per request");
+        }
+    }
+
+    private static LongFunction<NodeMessage> convertCreation(CreatableTopic topic, boolean validateOnly) {
+        if (!topic.assignments().isEmpty()) {
+            throw Errors.INVALID_REPLICA_ASSIGNMENT.exception("Gangway places the replicas itself");
+        }
+        short replicationFactor = topic.replicationFactor();
+        if (replicationFactor != CreateTopicsRequest.NO_REPLICATION_FACTOR
+                && (replicationFactor < 1 || replicationFactor > MAX_REPLICATION_FACTOR)) {
+            throw Errors.INVALID_REPLICATION_FACTOR.exception(
+                    "replicationFactor=" + replicationFactor + " must be between 1 and " + MAX_REPLICATION_FACTOR);
+        }
+        int partitionCount = topic.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
+                ? DEFAULT_PARTITION_COUNT
+                : topic.numPartitions();
+        if (partitionCount < 1) {
+            throw Errors.INVALID_PARTITIONS.exception("numPartitions=" + partitionCount + " must be positive");
+        }
+        TopicConfigs configs = TopicConfigs.parse(topic.configs());
+        return requestId -> new NodeMessage.CreateTopic(
+                requestId, topic.name(), partitionCount, configs.retentionMs(), configs.retentionBytes(), validateOnly);
+    }
+
+    private static Errors convertStatus(Reply.Status status) {
+        return switch (status) {
+            case OK -> Errors.NONE;
+            case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case INVALID -> Errors.INVALID_REQUEST;
+            case UNAVAILABLE -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
+        };
+    }
+
+    /** A message may quote the client's text, and Kafka cannot encode a string above 32,767 bytes. */
+    private static ApiError createError(Errors error, String message) {
+        return new ApiError(error, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+    }
+
+    private interface Change {
+        /** Throws an {@link ApiException} if the change is invalid. */
+        LongFunction<NodeMessage> validateAndConvert();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.gangway.log.kafka.admin;
+
+import dev.gangway.log.kafka.produce.BatchValidator;
+import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The retention of a topic as Kafka configuration entries. A negative value selects the default. */
+record TopicConfigs(long retentionMs, long retentionBytes) {
+    /** Stands for Kafka's {@code retention.ms=-1}, with no overflow in time arithmetic. */
+    private static final long UNLIMITED_RETENTION_MS = TimeUnit.DAYS.toMillis(100 * 365);
+
+    private static final Map<String, String> FIXED_VALUES = createFixedValues();
+
+    /** Throws an {@link ApiException} for an entry that Gangway cannot honor, instead of ignoring it. */
+    static TopicConfigs parse(Iterable<CreatableTopicConfig> entries) {
+        long retentionMs = -1;
+        long retentionBytes = -1;
+        for (CreatableTopicConfig entry : entries) {
+            switch (entry.name()) {
+                case TopicConfig.RETENTION_MS_CONFIG -> {
+                    long value = parseLimit(entry);
+                    retentionMs = value == -1 ? UNLIMITED_RETENTION_MS : Math.min(value, UNLIMITED_RETENTION_MS);
+                }
+                case TopicConfig.RETENTION_BYTES_CONFIG -> retentionBytes = parseLimit(entry);
+                case TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG -> checkMajoritySuffices(entry);
+                default -> checkFixedValue(entry);
+            }
+        }
+        return new TopicConfigs(retentionMs, retentionBytes);
+    }
+
+    static Map<String, String> describe(TopicInfo topic) {
+        long retentionMs = topic.retentionMs() >= UNLIMITED_RETENTION_MS ? -1 : topic.retentionMs();
+        Map<String, String> values = new LinkedHashMap<>(FIXED_VALUES);
+        values.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(retentionMs));
+        values.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(topic.retentionBytes()));
+        return values;
+    }
+
+    static boolean isFixed(String name) {
+        return FIXED_VALUES.containsKey(name);
+    }
+
+    private static long parseLimit(CreatableTopicConfig entry) {
+        String text = String.valueOf(entry.value()).strip();
+        try {
+            long value = Long.parseLong(text);
+            if (value > 0 || value == -1) {
+                return value;
+            }
+        } catch (NumberFormatException e) {
+            throw createError(entry, "must be an integer");
+        }
+        throw createError(entry, "must be positive or -1");
+    }
+
+    private static void checkMajoritySuffices(CreatableTopicConfig entry) {
+        if (parseLimit(entry) > 2) {
+            throw createError(entry, "must be at most 2, because a majority of 3 replicas acknowledges a record");
+        }
+    }
+
+    private static void checkFixedValue(CreatableTopicConfig entry) {
+        String fixedValue = FIXED_VALUES.get(entry.name());
+        if (fixedValue == null) {
+            throw createError(entry, "is not supported; only retention.ms and retention.bytes can be set");
+        }
+        if (!fixedValue.equals(entry.value())) {
+            throw createError(entry, "is always " + fixedValue);
+        }
+    }
+
+    private static ApiException createError(CreatableTopicConfig entry, String problem) {
+        return Errors.INVALID_CONFIG.exception(entry.name() + " " + problem);
+    }
+
+    private static Map<String, String> createFixedValues() {
+        Map<String, String> values = new LinkedHashMap<>();
+        values.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+        values.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
+        values.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(BatchValidator.MAX_BATCH_BYTES));
+        values.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
+        return values;
+    }
+}

@@ -1,0 +1,243 @@
+package dev.gangway.log.kafka.fetch;
+
+import dev.gangway.log.kafka.topology.ClusterView;
+import dev.gangway.log.kafka.wire.BufferRecords;
+import dev.gangway.log.kafka.wire.ErrorCodes;
+import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.service.PartitionService.OffsetRange;
+import dev.gangway.log.service.PartitionService.ReadResult;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Role;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Fetch request. Transitions: WAITING to READING, and READING to WAITING or ANSWERED.
+ *
+ * <p>A round of reading covers the partitions whose end offset differs from the requested offset. The request is
+ * answered after the first round that yields records or an error, or that ends after the wait is over.
+ */
+final class PendingFetch {
+    /** No further read starts once a response has this size. */
+    private static final int TARGET_RESPONSE_BYTES = 8 << 20;
+
+    private static final int MAX_RESPONSE_BYTES = 32 << 20;
+    private static final int MIN_READ_BYTES = 64 << 10;
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    private enum State {
+        WAITING,
+        READING,
+        ANSWERED
+    }
+
+    private final KafkaRequest<FetchRequestData> request;
+    private final PartitionService service;
+    private final ClusterView view;
+    private final Consumer<PendingFetch> answerListener;
+    private final FetchResponseData response = new FetchResponseData();
+    private final List<Partition> partitions = new ArrayList<>();
+    private final Set<Integer> shardIds = new HashSet<>();
+    private final ArrayDeque<Partition> unreadPartitions = new ArrayDeque<>();
+    private final int maxResponseBytes;
+    private EventLoop.@Nullable Timer timer;
+    private State state = State.WAITING;
+    private boolean answerDue;
+    private boolean changedWhileReading;
+    private boolean startingReads;
+    private int runningReadCount;
+    private int bytesPerRead;
+    private int recordBytes;
+    private int referencedBytes;
+
+    PendingFetch(
+            KafkaRequest<FetchRequestData> request,
+            PartitionService service,
+            ClusterView view,
+            Consumer<PendingFetch> answerListener) {
+        this.request = request;
+        this.service = service;
+        this.view = view;
+        this.answerListener = answerListener;
+        maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
+        request.getBody().topics().forEach(this::addTopic);
+    }
+
+    ClusterView getView() {
+        return view;
+    }
+
+    void start(EventLoop loop, long waitNs) {
+        answerDue |= waitNs <= 0;
+        startRound();
+        if (state != State.ANSWERED) {
+            timer = loop.schedule(waitNs, this::stopWaiting);
+            request.setInterruptHandler(this::stopWaiting);
+        }
+    }
+
+    void onShardsChanged(List<Integer> changedShardIds) {
+        if (changedShardIds.stream().noneMatch(shardIds::contains)) {
+            return;
+        }
+        if (state == State.WAITING) {
+            startRound();
+        } else {
+            changedWhileReading = true;
+        }
+    }
+
+    void stopWaiting() {
+        answerDue = true;
+        if (state == State.WAITING) {
+            startRound();
+        }
+    }
+
+    private void addTopic(FetchTopic requestedTopic) {
+        FetchableTopicResponse topicResponse = new FetchableTopicResponse().setTopic(requestedTopic.topic());
+        response.responses().add(topicResponse);
+        for (FetchPartition requested : requestedTopic.partitions()) {
+            PartitionData result = new PartitionData()
+                    .setPartitionIndex(requested.partition())
+                    .setHighWatermark(-1)
+                    .setRecords(MemoryRecords.EMPTY);
+            topicResponse.partitions().add(result);
+            TopicInfo topic = view.findTopicOfPartition(requestedTopic.topic(), requested.partition());
+            if (!request.hasRole(Role.CONSUME)) {
+                setError(result, Errors.TOPIC_AUTHORIZATION_FAILED);
+            } else if (topic == null) {
+                setError(result, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            } else {
+                int shardId = topic.findShardId(requested.partition());
+                partitions.add(new Partition(topic.id(), shardId, requested, result));
+                shardIds.add(shardId);
+            }
+        }
+    }
+
+    private void startRound() {
+        state = State.READING;
+        changedWhileReading = false;
+        for (Partition partition : partitions) {
+            OffsetRange range = service.getOffsetRange(partition.topicId, partition.requested.partition());
+            applyStatus(partition, range.status());
+            if (range.status() == Status.OK) {
+                setRange(partition.result, range);
+                // Only the service can tell whether an offset after the end is out of range or not yet visible.
+                if (partition.requested.fetchOffset() != range.endOffset()) {
+                    unreadPartitions.add(partition);
+                }
+            }
+        }
+        bytesPerRead = Math.max(MIN_READ_BYTES, getTargetBytes() / Math.max(1, unreadPartitions.size()));
+        startReads();
+    }
+
+    /** A read may complete inside the call, so this method guards against recursion. */
+    private void startReads() {
+        if (startingReads) {
+            return;
+        }
+        startingReads = true;
+        while (!unreadPartitions.isEmpty()
+                && runningReadCount < MAX_CONCURRENT_READS
+                && recordBytes < getTargetBytes()) {
+            Partition partition = unreadPartitions.remove();
+            FetchPartition requested = partition.requested;
+            int maxBytes = Math.min(Math.min(requested.partitionMaxBytes(), bytesPerRead), maxResponseBytes);
+            runningReadCount++;
+            service.read(
+                    partition.topicId,
+                    requested.partition(),
+                    requested.fetchOffset(),
+                    Math.max(1, maxBytes),
+                    result -> {
+                        runningReadCount--;
+                        addRecords(partition, result);
+                        startReads();
+                    });
+        }
+        startingReads = false;
+        if (runningReadCount == 0) {
+            finishRound();
+        }
+    }
+
+    private void addRecords(Partition partition, ReadResult result) {
+        applyStatus(partition, result.status());
+        int size = result.batches().readableBytes();
+        // The first records are returned whatever their size, so that the client makes progress.
+        if (size == 0 || (recordBytes > 0 && size > maxResponseBytes - recordBytes)) {
+            result.batches().release();
+            return;
+        }
+        BufferRecords records = new BufferRecords(result.batches());
+        partition.result.setRecords(records);
+        recordBytes += size;
+        referencedBytes += records.getReferencedBytes();
+        answerDue = true;
+        // The read may have returned batches beyond the end offset at the start of the round.
+        OffsetRange range = service.getOffsetRange(partition.topicId, partition.requested.partition());
+        if (range.status() == Status.OK) {
+            setRange(partition.result, range);
+        }
+    }
+
+    private void finishRound() {
+        if (answerDue) {
+            state = State.ANSWERED;
+            if (timer != null) {
+                timer.cancel();
+            }
+            answerListener.accept(this);
+            request.respond(response, referencedBytes);
+        } else if (changedWhileReading) {
+            startRound();
+        } else {
+            state = State.WAITING;
+        }
+    }
+
+    /** While this node takes over a shard the request waits, because the client would only retry here in a loop. */
+    private void applyStatus(Partition partition, Status status) {
+        Errors error = ErrorCodes.convertStatus(status);
+        partition.result.setErrorCode(error.code());
+        boolean takingOver = error == Errors.NOT_LEADER_OR_FOLLOWER && view.isAppointedLeader(partition.shardId);
+        answerDue |= error != Errors.NONE && !takingOver;
+    }
+
+    private void setError(PartitionData result, Errors error) {
+        result.setErrorCode(error.code());
+        answerDue = true;
+    }
+
+    private int getTargetBytes() {
+        return Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES);
+    }
+
+    /** Only committed records are visible, so both isolation levels end at the same offset. */
+    private static void setRange(PartitionData result, OffsetRange range) {
+        result.setLogStartOffset(range.startOffset())
+                .setHighWatermark(range.endOffset())
+                .setLastStableOffset(range.endOffset());
+    }
+
+    private record Partition(int topicId, int shardId, FetchPartition requested, PartitionData result) {}
+}

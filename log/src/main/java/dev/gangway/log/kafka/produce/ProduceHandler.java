@@ -1,0 +1,142 @@
+package dev.gangway.log.kafka.produce;
+
+import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.Countdown;
+import dev.gangway.log.kafka.wire.ErrorCodes;
+import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Handles Produce and InitProducerId. A response always waits for a majority's sync, also with {@code acks=1}. */
+public final class ProduceHandler {
+    public static final String NO_TRANSACTIONS_MESSAGE =
+            "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
+
+    private final PartitionService service;
+    private final ClusterViewCache views;
+    private final RandomGenerator random;
+    private final BatchValidator validator = new BatchValidator();
+
+    public ProduceHandler(PartitionService service, ClusterViewCache views, RandomGenerator random) {
+        this.service = service;
+        this.views = views;
+        this.random = random;
+    }
+
+    /** Ids are 63 random bits, so a producer can start while no coordinator is available. */
+    public void handleInitProducerId(KafkaRequest<InitProducerIdRequestData> request) {
+        InitProducerIdResponseData response = new InitProducerIdResponseData();
+        if (request.getBody().transactionalId() != null) {
+            response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
+        } else if (!request.hasRole(Role.PRODUCE)) {
+            response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code());
+        } else {
+            response.setProducerId(random.nextLong(Long.MAX_VALUE));
+        }
+        request.respond(response);
+    }
+
+    public void handleProduce(KafkaRequest<ProduceRequestData> request) {
+        ProduceResponseData response = new ProduceResponseData();
+        Countdown countdown = new Countdown(() -> finishRequest(request, response));
+        validator.beginRequest();
+        for (TopicProduceData topic : request.getBody().topicData()) {
+            TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
+            response.responses().add(topicResponse);
+            for (PartitionProduceData partition : topic.partitionData()) {
+                PartitionProduceResponse result = new PartitionProduceResponse()
+                        .setIndex(partition.index())
+                        .setBaseOffset(-1);
+                topicResponse.partitionResponses().add(result);
+                appendBatch(request, topic.name(), partition, result, countdown);
+            }
+        }
+        countdown.completePart();
+    }
+
+    private void appendBatch(
+            KafkaRequest<ProduceRequestData> request,
+            String topicName,
+            PartitionProduceData partition,
+            PartitionProduceResponse response,
+            Countdown countdown) {
+        TopicInfo topic;
+        ByteBuf batch;
+        try {
+            topic = findWritableTopic(request, topicName, partition.index());
+            if (partition.records() == null) {
+                throw Errors.INVALID_RECORD.exception("records is null");
+            }
+            batch = request.sliceRecords(partition.records());
+            validator.validate(batch);
+        } catch (ApiException e) {
+            response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+            return;
+        }
+        countdown.addPart();
+        service.produce(request.getConnectionId(), topic.id(), partition.index(), batch.retain(), result -> {
+            copyResult(result, response);
+            countdown.completePart();
+        });
+    }
+
+    private TopicInfo findWritableTopic(KafkaRequest<ProduceRequestData> request, String name, int partition) {
+        if (!request.hasRole(Role.PRODUCE)) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the certificate does not grant the role produce");
+        }
+        if (request.getBody().transactionalId() != null) {
+            throw Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(NO_TRANSACTIONS_MESSAGE);
+        }
+        short acks = request.getBody().acks();
+        if (acks < -1 || acks > 1) {
+            throw Errors.INVALID_REQUIRED_ACKS.exception("acks=" + acks + " must be -1, 0 or 1");
+        }
+        TopicInfo topic = views.getView().findTopicOfPartition(name, partition);
+        if (topic == null) {
+            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+        }
+        if (topic.kind() != TopicKind.INPUT) {
+            throw Errors.POLICY_VIOLATION.exception(
+                    "topic=" + name + " is the output of a job, and only that job can write to it");
+        }
+        return topic;
+    }
+
+    private static void copyResult(ProduceResult result, PartitionProduceResponse response) {
+        response.setErrorCode(ErrorCodes.convertStatus(result.status()).code());
+        if (result.status() == Status.OK) {
+            response.setBaseOffset(result.baseOffset()).setLogAppendTimeMs(result.appendTimeMs());
+        } else if (result.status() == Status.NO_SPACE) {
+            response.setErrorMessage("input topics have used their share of the disk; retry later");
+        }
+    }
+
+    private static void finishRequest(KafkaRequest<ProduceRequestData> request, ProduceResponseData response) {
+        if (!request.expectsResponse() && hasError(response)) {
+            request.closeConnection();
+        }
+        request.respond(response);
+    }
+
+    private static boolean hasError(ProduceResponseData response) {
+        return response.responses().stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .anyMatch(partition -> partition.errorCode() != Errors.NONE.code());
+    }
+}

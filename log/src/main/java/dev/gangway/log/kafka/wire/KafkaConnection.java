@@ -1,0 +1,211 @@
+package dev.gangway.log.kafka.wire;
+
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the requests of one client in order, and sends their responses in order.
+ *
+ * <p>Consecutive produce requests run concurrently, so that they share a sync. Any other request runs alone. Memory is
+ * bounded: no request starts while the client leaves its responses unread, and reading pauses while requests wait.
+ */
+final class KafkaConnection implements Connection.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+    private static final int MAX_RUNNING_REQUESTS = 1024;
+    private static final int MAX_RUNNING_BYTES = 8 << 20;
+    private static final int MAX_WAITING_REQUESTS = 256;
+    private static final int MAX_WAITING_BYTES = 1 << 20;
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+    private static final long UNSENT_POLL_INTERVAL_NS = 2_000_000;
+
+    /** Is called once, after the last request has started. */
+    interface CloseListener {
+        void onClosed(boolean produced, boolean orderly);
+    }
+
+    private final long id;
+    private final Connection connection;
+    private final Environment environment;
+    private final ApiTable apis;
+    private final CloseListener closeListener;
+    private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
+    private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
+    private long waitingBytes;
+    private long runningBytes;
+    private boolean advancing;
+    private boolean pollScheduled;
+    private boolean produced;
+    private boolean closed;
+    private boolean closedOrderly;
+    private boolean closeReported;
+
+    KafkaConnection(
+            long id, Connection connection, Environment environment, ApiTable apis, CloseListener closeListener) {
+        this.id = id;
+        this.connection = connection;
+        this.environment = environment;
+        this.apis = apis;
+        this.closeListener = closeListener;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+        RequestReader.checkSize(frame);
+        waitingFrames.add(frame.retain());
+        waitingBytes += frame.readableBytes();
+        if (!isApi(frame, ApiKeys.FETCH)) {
+            // A client that needs metadata after a failover must not wait for its own long poll.
+            interruptRunningRequest();
+        }
+        advance();
+    }
+
+    /** Waiting produce requests still run, since a producer with {@code acks=0} closes without waiting. */
+    @Override
+    public void onClose() {
+        closedOrderly = waitingFrames.isEmpty() && runningRequests.stream().noneMatch(KafkaRequest::expectsResponse);
+        closed = true;
+        interruptRunningRequest();
+        advance();
+    }
+
+    /** Closes the connection and drops the waiting requests. */
+    void abort() {
+        connection.close();
+        closed = true;
+        while (!waitingFrames.isEmpty()) {
+            removeWaitingFrame().release();
+        }
+        interruptRunningRequest();
+        advance();
+    }
+
+    long getId() {
+        return id;
+    }
+
+    boolean hasRole(Role role) {
+        return connection.hasRole(role);
+    }
+
+    ByteBufAllocator getAllocator() {
+        return environment.network().getAllocator();
+    }
+
+    /** Sends the finished responses and starts what can start. A handler may call it from within itself. */
+    void advance() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        sendFinishedResponses();
+        while (!waitingFrames.isEmpty() && canStart(waitingFrames.element())) {
+            startRequest(removeWaitingFrame());
+            sendFinishedResponses();
+        }
+        advancing = false;
+        if (!closed) {
+            connection.setReadEnabled(waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS);
+        } else if (waitingFrames.isEmpty() && !closeReported) {
+            closeReported = true;
+            closeListener.onClosed(produced, closedOrderly);
+        }
+    }
+
+    private void sendFinishedResponses() {
+        while (!runningRequests.isEmpty() && runningRequests.element().isFinished()) {
+            KafkaRequest<?> request = runningRequests.remove();
+            runningBytes -= request.getSizeInBytes();
+            ByteBuf response = request.getEncodedResponse();
+            if (response != null) {
+                connection.send(response);
+            }
+        }
+    }
+
+    private boolean canStart(ByteBuf frame) {
+        if (!closed && connection.getPendingBytes() > MAX_UNSENT_BYTES) {
+            schedulePoll();
+            return false;
+        }
+        return runningRequests.isEmpty()
+                || (isApi(frame, ApiKeys.PRODUCE)
+                        && runningRequests.element().getApiKey() == ApiKeys.PRODUCE
+                        && runningRequests.size() < MAX_RUNNING_REQUESTS
+                        && runningBytes < MAX_RUNNING_BYTES);
+    }
+
+    private void schedulePoll() {
+        if (!pollScheduled) {
+            pollScheduled = true;
+            environment.loop().schedule(UNSENT_POLL_INTERVAL_NS, () -> {
+                pollScheduled = false;
+                advance();
+            });
+        }
+    }
+
+    private void startRequest(ByteBuf frame) {
+        try {
+            if (!closed || isApi(frame, ApiKeys.PRODUCE)) {
+                decodeAndDispatch(new RequestReader(frame));
+            }
+        } catch (MalformedFrameException e) {
+            LOG.warn("Closing the connection of a Kafka client: {}", e.getMessage());
+            abort();
+        } finally {
+            frame.release();
+        }
+    }
+
+    private void decodeAndDispatch(RequestReader reader) {
+        ApiKeys key = reader.peekApiKey();
+        short version = reader.peekApiVersion();
+        if (!apis.supports(key, version)) {
+            if (key != ApiKeys.API_VERSIONS) {
+                throw new MalformedFrameException("api=" + key.name + " version=" + version + " is not supported");
+            }
+            // Version 0 of the response tells a newer client which version to retry with.
+            ApiMessage response = apis.describeVersions(Errors.UNSUPPORTED_VERSION);
+            connection.send(ResponseWriter.encode(getAllocator(), reader.peekCorrelationId(), response, (short) 0, 0));
+            return;
+        }
+        RequestHeaderData header = reader.readMessage(new RequestHeaderData(), key.requestHeaderVersion(version));
+        ApiMessage body = reader.readMessage(key.messageType.newRequest(), version);
+        KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
+        produced |= key == ApiKeys.PRODUCE;
+        runningRequests.add(request);
+        runningBytes += request.getSizeInBytes();
+        apis.dispatch(key, request);
+        if (!waitingFrames.isEmpty() && !isApi(waitingFrames.element(), ApiKeys.FETCH)) {
+            request.interrupt();
+        }
+    }
+
+    private void interruptRunningRequest() {
+        if (!runningRequests.isEmpty()) {
+            runningRequests.element().interrupt();
+        }
+    }
+
+    private ByteBuf removeWaitingFrame() {
+        ByteBuf frame = waitingFrames.remove();
+        waitingBytes -= frame.readableBytes();
+        return frame;
+    }
+
+    private static boolean isApi(ByteBuf frame, ApiKeys key) {
+        return frame.getShort(frame.readerIndex()) == key.id;
+    }
+}

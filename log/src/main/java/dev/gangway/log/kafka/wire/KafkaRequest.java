@@ -1,0 +1,113 @@
+package dev.gangway.log.kafka.wire;
+
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.record.BaseRecords;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded request. Its handler finishes it exactly once, at any time, even if the connection has closed. */
+public final class KafkaRequest<T extends ApiMessage> {
+    private final KafkaConnection connection;
+    private final RequestHeaderData header;
+    private final T body;
+    private final RequestReader reader;
+    private final int sizeInBytes;
+    private @Nullable Runnable interruptHandler;
+    private @Nullable ByteBuf encodedResponse;
+    private boolean finished;
+
+    KafkaRequest(KafkaConnection connection, RequestHeaderData header, T body, RequestReader reader) {
+        this.connection = connection;
+        this.header = header;
+        this.body = body;
+        this.reader = reader;
+        sizeInBytes = reader.buffer().limit();
+    }
+
+    public T getBody() {
+        return body;
+    }
+
+    public short getVersion() {
+        return header.requestApiVersion();
+    }
+
+    public String getClientId() {
+        return Objects.requireNonNullElse(header.clientId(), "");
+    }
+
+    public long getConnectionId() {
+        return connection.getId();
+    }
+
+    public boolean hasRole(Role role) {
+        return connection.hasRole(role);
+    }
+
+    /** The bytes of a records field of the body, as a slice of the frame that is valid until the handler returns. */
+    public ByteBuf sliceRecords(BaseRecords records) {
+        return reader.sliceRecords(records);
+    }
+
+    /** {@code handler} runs at most once, if the request should stop waiting: another is queued, or the client left. */
+    public void setInterruptHandler(Runnable handler) {
+        interruptHandler = handler;
+    }
+
+    public boolean expectsResponse() {
+        return !(body instanceof ProduceRequestData produce && produce.acks() == 0);
+    }
+
+    public void respond(ApiMessage response) {
+        respond(response, 0);
+    }
+
+    /** {@code referencedBytes} is the sum of {@link BufferRecords#getReferencedBytes} over the response. */
+    public void respond(ApiMessage response, int referencedBytes) {
+        if (finished) {
+            throw new IllegalStateException("api=" + getApiKey() + " was answered twice");
+        }
+        finished = true;
+        interruptHandler = null;
+        if (expectsResponse()) {
+            encodedResponse = ResponseWriter.encode(
+                    connection.getAllocator(), header.correlationId(), response, getVersion(), referencedBytes);
+        }
+        connection.advance();
+    }
+
+    /** The only way to report an error to a client that expects no response. */
+    public void closeConnection() {
+        connection.abort();
+    }
+
+    ApiKeys getApiKey() {
+        return ApiKeys.forId(header.requestApiKey());
+    }
+
+    int getSizeInBytes() {
+        return sizeInBytes;
+    }
+
+    boolean isFinished() {
+        return finished;
+    }
+
+    @Nullable
+    ByteBuf getEncodedResponse() {
+        return encodedResponse;
+    }
+
+    void interrupt() {
+        Runnable handler = interruptHandler;
+        interruptHandler = null;
+        if (handler != null) {
+            handler.run();
+        }
+    }
+}

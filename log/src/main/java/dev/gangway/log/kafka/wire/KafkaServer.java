@@ -1,0 +1,55 @@
+package dev.gangway.log.kafka.wire;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.Role;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts the connections of Kafka clients. */
+public final class KafkaServer {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
+    private static final int MAX_CONNECTIONS = 4096;
+
+    private final Environment environment;
+    private final ApiTable apis;
+    private final PartitionService service;
+    private int connectionCount;
+
+    public KafkaServer(Environment environment, ApiTable apis, PartitionService service) {
+        this.environment = environment;
+        this.apis = apis;
+        this.service = service;
+    }
+
+    public void listen(Address address) {
+        environment.network().listenForClients(address, this::accept);
+    }
+
+    private Connection.Listener accept(Connection connection) {
+        // Random, since connection ids must differ between nodes and between restarts.
+        long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
+        KafkaConnection client =
+                new KafkaConnection(connectionId, connection, environment, apis, (produced, orderly) -> {
+                    connectionCount--;
+                    if (produced) {
+                        service.closeProducerConnection(connectionId, orderly);
+                    }
+                });
+        connectionCount++;
+        if (service.getTopology() == null) {
+            // This node could only answer that no topic exists. The client tries another node instead.
+            client.abort();
+        } else if (connectionCount > MAX_CONNECTIONS) {
+            LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
+            client.abort();
+        } else if (Arrays.stream(Role.values()).noneMatch(connection::hasRole)) {
+            LOG.warn("Refusing a Kafka client whose certificate grants no role");
+            client.abort();
+        }
+        return client;
+    }
+}
