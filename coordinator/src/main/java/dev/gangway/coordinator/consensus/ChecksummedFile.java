@@ -1,0 +1,73 @@
+package dev.gangway.coordinator.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** A small file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload. */
+final class ChecksummedFile {
+    /** The version of the whole data directory, Ratis's segments included. */
+    static final int FORMAT_VERSION = 1;
+
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private ChecksummedFile() {}
+
+    static void writePayload(Path file, byte[] payload) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+        content.putInt(0).putInt(FORMAT_VERSION).put(payload).putInt(0, computeChecksum(content.array()));
+        Path temporaryFile = file.resolveSibling("incomplete.tmp");
+        Files.write(temporaryFile, content.array());
+        syncPath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.resolveSibling("."));
+    }
+
+    /**
+     * Returns the payload.
+     *
+     * @throws IOException if the file is damaged
+     * @throws IllegalStateException if it is intact and has another format version
+     */
+    static byte[] readPayload(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        ByteBuffer header = ByteBuffer.wrap(content);
+        if (content.length < HEADER_BYTES || header.getInt() != computeChecksum(content)) {
+            throw new IOException("checksum mismatch in " + file);
+        }
+        int version = header.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    file + " has format version=" + version + ", but this release reads version=" + FORMAT_VERSION);
+        }
+        return Arrays.copyOfRange(content, HEADER_BYTES, content.length);
+    }
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    static void syncTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                syncPath(path);
+            }
+        }
+    }
+
+    static int computeChecksum(byte[] content) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(content, Integer.BYTES, content.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,220 @@
+package dev.gangway.coordinator.consensus;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.GroupManagementRequest;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Ratis server with a new peer id and new storage. It takes part in at most one group.
+ *
+ * <p>Thread ownership: the supervisor's thread; {@link #getStatus} and the initial snapshot are also read by gRPC's.
+ */
+final class Incarnation implements AutoCloseable {
+    private static final long TRANSFER_TIMEOUT_MS = 1000;
+
+    private final String id = UUID.randomUUID().toString();
+    private final ClientId clientId = ClientId.randomId();
+    private final ConsensusConfig config;
+    private final ReplicaStore store;
+    private final StateMachineRelay relay;
+    private final AtomicBoolean forced;
+    private final StoredLog storedLog;
+    private final String peerId;
+    private final RaftServer server;
+    private volatile @Nullable GroupIdentity group;
+    private volatile byte @Nullable [] initialSnapshot;
+    private volatile @Nullable RatisStateMachine stateMachine;
+    private volatile RaftServer.@Nullable Division division;
+    private long nextCallId;
+
+    Incarnation(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay, AtomicBoolean forced) throws IOException {
+        this.config = config;
+        this.store = store;
+        this.relay = relay;
+        this.forced = forced;
+        storedLog = store.selectStoredLog();
+        peerId = PeerIds.createPeerId(config.nodeId(), id);
+        Parameters parameters = new Parameters();
+        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, types) -> builder.intercept(new RecipientFilter(peerId))
+                .addService(RecoveryRpc.createService(
+                        nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
+                        requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(peerId))
+                .setProperties(RatisSettings.createProperties(config, store.getIncarnationDirectory(id)))
+                .setParameters(parameters)
+                .setStateMachineRegistry(groupId -> stateMachine)
+                .build();
+        try {
+            server.start();
+        } catch (ExitUtils.ExitException e) {
+            server.close();
+            throw new IOException("cannot listen on " + config.getAddress(config.nodeId()) + ": " + e.getCause(), e);
+        }
+    }
+
+    ReplicaStatus getStatus() {
+        RaftServer.Division running = division;
+        GroupIdentity chosenGroup = group;
+        ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
+        LogPosition position = storedLog.position();
+        if (running != null && chosenGroup != null) {
+            if (Objects.requireNonNull(stateMachine).isVoter() && running.getInfo().isAlive()) {
+                role = running.getInfo().isLeaderReady() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.VOTER;
+            }
+            TermIndex lastEntry = findLastEntry(running);
+            position = new LogPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
+        }
+        return new ReplicaStatus(peerId, chosenGroup, role, position, store.getHighestGeneration(), storedLog.damaged(), forced.get());
+    }
+
+    private static TermIndex findLastEntry(RaftServer.Division running) {
+        TermIndex lastEntry = running.getRaftLog().isOpened() ? running.getRaftLog().getLastEntryTermIndex() : null;
+        return lastEntry == null ? running.getStateMachine().getLastAppliedTermIndex() : lastEntry;
+    }
+
+    /** Founds {@code newGroup} with the whole stored log as its initial state. */
+    void foundGroup(GroupIdentity newGroup) throws IOException {
+        initialSnapshot = relay.replayLog(storedLog);
+        group = newGroup;
+        startDivision(newGroup, newGroup.founders());
+    }
+
+    void acceptFounding(GroupIdentity newGroup, PeerMonitor monitor, String sourceNodeId) throws IOException {
+        // The incarnation stops being unused before it fetches anything; RecoveryPolicy relies on that.
+        group = newGroup;
+        initialSnapshot = monitor.fetchInitialSnapshot(sourceNodeId, newGroup);
+        startDivision(newGroup, newGroup.founders());
+    }
+
+    /** Without a configuration the server neither campaigns nor votes, until the leader adds it. */
+    void joinGroup(GroupIdentity existingGroup) throws IOException {
+        group = existingGroup;
+        startDivision(existingGroup, List.of());
+    }
+
+    private void startDivision(GroupIdentity chosenGroup, List<String> voters) throws IOException {
+        store.recordGeneration(chosenGroup.generation());
+        stateMachine = new RatisStateMachine(relay, initialSnapshot);
+        RaftGroup raftGroup = RaftGroup.valueOf(chosenGroup.toRaftGroupId(), createPeers(voters));
+        RaftClientReply reply =
+                server.groupManagement(GroupManagementRequest.newAdd(clientId, server.getId(), nextCallId++, raftGroup, true));
+        if (!reply.isSuccess()) {
+            throw new IOException(reply.getException());
+        }
+        division = server.getDivision(raftGroup.getGroupId());
+    }
+
+    private List<RaftPeer> createPeers(List<String> peerIds) {
+        return peerIds.stream()
+                .map(voter -> RaftPeer.newBuilder()
+                        .setId(voter)
+                        .setAddress(config.getAddress(PeerIds.getNodeId(voter)).toString())
+                        .build())
+                .toList();
+    }
+
+    /** Ratis closes itself after a disk error. */
+    boolean hasFailed() {
+        RaftServer.Division running = division;
+        return server.getLifeCycleState() != LifeCycle.State.RUNNING
+                || (running != null && !(running.getInfo().isAlive() && running.getRaftLog().isOpened()));
+    }
+
+    List<String> getVoters() {
+        RaftServer.Division running = division;
+        return running == null
+                ? List.of()
+                : running.getRaftConf().getCurrentPeers().stream().map(peer -> peer.getId().toString()).toList();
+    }
+
+    /** Returns the peer id of the leader that Ratis follows, or null during an election. */
+    @Nullable
+    String getLeaderPeerId() {
+        RaftPeerId leaderId = getDivision().getInfo().getLeaderId();
+        return leaderId == null ? null : leaderId.toString();
+    }
+
+    /** Begins a leader session if one is due, and returns for how long its proposals have been stalled. */
+    long maintainSession() {
+        RatisStateMachine machine = Objects.requireNonNull(stateMachine);
+        machine.beginSessionIfLeader(getDivision());
+        LeaderSession session = machine.getSession();
+        return session == null ? 0 : session.measureStallNs();
+    }
+
+    /** Copies the log to {@code newPeerId}, then makes it a voter instead of its node's previous incarnation. */
+    CompletableFuture<RaftClientReply> replaceVoter(String newPeerId) throws IOException {
+        List<String> voters = getVoters();
+        List<String> newVoters = voters.stream()
+                .map(voter -> PeerIds.getNodeId(voter).equals(PeerIds.getNodeId(newPeerId)) ? newPeerId : voter)
+                .toList();
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(createPeers(voters))
+                .setServersInNewConf(createPeers(newVoters))
+                .build();
+        return server.setConfigurationAsync(
+                new SetConfigurationRequest(clientId, server.getId(), getGroupId(), nextCallId++, arguments));
+    }
+
+    CompletableFuture<RaftClientReply> transferLeadership(String newLeaderPeerId) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId, server.getId(), getGroupId(), nextCallId++, RaftPeerId.valueOf(newLeaderPeerId), TRANSFER_TIMEOUT_MS));
+    }
+
+    /** Starts an election without waiting for the election timeout, as if {@code leaderPeerId} had handed over. */
+    void startElection(String leaderPeerId) throws IOException {
+        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(ByteString.copyFromUtf8(leaderPeerId))
+                        .setReplyId(server.getId().toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(getGroupId())))
+                .setLeaderLastEntry(findLastEntry(getDivision()).toProto())
+                .build());
+    }
+
+    void deleteEarlierIncarnations() throws IOException {
+        store.deleteOtherIncarnations(id);
+    }
+
+    private RaftGroupId getGroupId() {
+        return getDivision().getMemberId().getGroupId();
+    }
+
+    private RaftServer.Division getDivision() {
+        return Objects.requireNonNull(division, "the incarnation has no group");
+    }
+
+    @Override
+    public void close() throws IOException {
+        RatisStateMachine machine = stateMachine;
+        if (machine != null) {
+            machine.detach();
+        }
+        server.close();
+    }
+}

@@ -1,0 +1,21 @@
+package dev.gangway.coordinator.consensus;
+
+import java.util.Comparator;
+
+/**
+ * The last entry of a replica. The greatest position belongs to the most complete replica.
+ *
+ * @param generation numbers the Raft groups that have continued the log, one after another
+ */
+record LogPosition(long generation, long term, long index) implements Comparable<LogPosition> {
+    static final LogPosition EMPTY = new LogPosition(0, 0, 0);
+
+    private static final Comparator<LogPosition> ORDER = Comparator.comparingLong(LogPosition::generation)
+            .thenComparingLong(LogPosition::term)
+            .thenComparingLong(LogPosition::index);
+
+    @Override
+    public int compareTo(LogPosition other) {
+        return ORDER.compare(this, other);
+    }
+}

@@ -1,0 +1,136 @@
+package dev.gangway.coordinator.consensus;
+
+import dev.gangway.runtime.Address;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** Polls the status of the other replicas. Thread ownership: the supervisor's thread. */
+final class PeerMonitor implements AutoCloseable {
+    private static final long STATUS_TIMEOUT_MS = 1500;
+    private static final long SNAPSHOT_TIMEOUT_MS = 5000;
+
+    private final Map<String, ManagedChannel> channels = new TreeMap<>();
+    private final Map<String, PeerObservation> observations = new TreeMap<>();
+    private final Set<String> pendingNodeIds = new HashSet<>();
+    private final Executor supervisorThread;
+    private final Runnable onObservation;
+    private long resetNs = System.nanoTime();
+
+    PeerMonitor(ConsensusConfig config, Executor supervisorThread, Runnable onObservation) {
+        this.supervisorThread = supervisorThread;
+        this.onObservation = onObservation;
+        config.replicas().forEach((nodeId, address) -> {
+            if (!nodeId.equals(config.nodeId())) {
+                channels.put(nodeId, createChannel(address));
+            }
+        });
+    }
+
+    private static ManagedChannel createChannel(Address address) {
+        return NettyChannelBuilder.forTarget("dns:///" + address)
+                .proxyDetector(target -> null)
+                .usePlaintext()
+                .disableRetry()
+                .directExecutor()
+                .maxInboundMessageSize(Integer.MAX_VALUE)
+                .build();
+    }
+
+    /** Sends a request to each replica that has none outstanding. */
+    void pollPeers() {
+        channels.forEach((nodeId, channel) -> {
+            if (pendingNodeIds.add(nodeId)) {
+                requestStatus(nodeId, channel);
+            }
+        });
+    }
+
+    private void requestStatus(String nodeId, ManagedChannel channel) {
+        long requestNs = System.nanoTime();
+        ClientCalls.asyncUnaryCall(
+                channel.newCall(RecoveryRpc.GET_STATUS, createOptions(STATUS_TIMEOUT_MS)), nodeId, new StreamObserver<>() {
+                    @Override
+                    public void onNext(ReplicaStatus status) {
+                        supervisorThread.execute(() -> recordStatus(nodeId, status, requestNs));
+                    }
+
+                    @Override
+                    public void onError(Throwable error) {
+                        supervisorThread.execute(() -> recordFailure(nodeId, channel, error));
+                    }
+
+                    @Override
+                    public void onCompleted() {}
+                });
+    }
+
+    private void recordStatus(String nodeId, ReplicaStatus status, long requestNs) {
+        pendingNodeIds.remove(nodeId);
+        if (requestNs - resetNs < 0) {
+            return;
+        }
+        PeerObservation previous = observations.get(nodeId);
+        long firstResponseNs = previous != null && previous.status().peerId().equals(status.peerId())
+                ? previous.firstResponseNs()
+                : System.nanoTime();
+        observations.put(nodeId, new PeerObservation(status, firstResponseNs, requestNs, PeerObservation.Link.RESPONDING));
+        onObservation.run();
+    }
+
+    private void recordFailure(String nodeId, ManagedChannel channel, Throwable error) {
+        pendingNodeIds.remove(nodeId);
+        // The next request then opens a new connection, without gRPC's or TCP's backoff.
+        channel.enterIdle();
+        PeerObservation.Link link = Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE
+                ? PeerObservation.Link.CLOSED
+                : PeerObservation.Link.TIMED_OUT;
+        observations.computeIfPresent(
+                nodeId, (key, last) -> new PeerObservation(last.status(), last.firstResponseNs(), last.lastRequestNs(), link));
+        onObservation.run();
+    }
+
+    Collection<PeerObservation> getObservations() {
+        return observations.values();
+    }
+
+    /** Discards all observations, and the responses to requests that are outstanding. */
+    void resetObservations() {
+        resetNs = System.nanoTime();
+        observations.clear();
+    }
+
+    byte[] fetchInitialSnapshot(String nodeId, GroupIdentity group) throws IOException {
+        try {
+            return ClientCalls.blockingUnaryCall(
+                    Objects.requireNonNull(channels.get(nodeId)),
+                    RecoveryRpc.GET_INITIAL_SNAPSHOT,
+                    createOptions(SNAPSHOT_TIMEOUT_MS),
+                    group);
+        } catch (StatusRuntimeException e) {
+            throw new IOException("fetching the initial snapshot from " + nodeId + " failed: " + e.getMessage(), e);
+        }
+    }
+
+    private static CallOptions createOptions(long timeoutMs) {
+        return CallOptions.DEFAULT.withDeadlineAfter(timeoutMs, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.gangway.coordinator.consensus;
+
+import dev.gangway.runtime.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis settings that differ from its defaults. See journal/consensus-tuning.md. */
+final class RatisSettings {
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("4MB");
+
+    private RatisSettings() {}
+
+    static RaftProperties createProperties(ConsensusConfig config, Path storageDirectory) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+        configureTransport(properties, config.getAddress(config.nodeId()));
+        configureElections(properties);
+        configureLog(properties, config.snapshotIntervalEntries());
+        return properties;
+    }
+
+    private static void configureTransport(RaftProperties properties, Address address) {
+        GrpcConfigKeys.Server.setHost(properties, address.host());
+        GrpcConfigKeys.Server.setPort(properties, address.port());
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
+        RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        // The default backs off to 5 s, during which a follower that has returned gets no heartbeat.
+        RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,3, 100ms," + (Integer.MAX_VALUE - 3));
+    }
+
+    private static void configureElections(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(300));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(450));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(100));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(300));
+        // A follower that was itself delayed by this much waits for another election timeout.
+        RaftServerConfigKeys.setSleepDeviationThreshold(properties, toDuration(100));
+        // With the default of 10 s, a deposed leader that has the only complete log blocks every election that long.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(500));
+        // By default a pause of 60 s closes the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(properties, toDuration(2000));
+    }
+
+    private static void configureLog(RaftProperties properties, int snapshotIntervalEntries) {
+        // Commit index entries double the fsyncs, and serve only a restart on the same storage, which never happens.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // Composing identifies a batch by its first index, so it would acknowledge a longer resend without storing it.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(512L * snapshotIntervalEntries));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotIntervalEntries / 8);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotIntervalEntries);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    }
+
+    private static TimeDuration toDuration(int milliseconds) {
+        return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,204 @@
+package dev.gangway.coordinator.consensus;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one incarnation's Ratis server to the {@link StateMachineRelay}, and stores its snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+    /** A founder's log begins after this position, so a replica that joins later always receives a snapshot first. */
+    private static final TermIndex INITIAL_SNAPSHOT_POSITION = TermIndex.valueOf(0, 0);
+
+    private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final StateMachineRelay relay;
+    private final byte @Nullable [] initialSnapshot;
+    private volatile @Nullable RaftStorage storage;
+    private volatile @Nullable LeaderSession session;
+    private volatile boolean voter;
+    private boolean detached;
+
+    /** {@code initialSnapshot} is null unless the replica is a founder of its group. */
+    RatisStateMachine(StateMachineRelay relay, byte @Nullable [] initialSnapshot) {
+        this.relay = relay;
+        this.initialSnapshot = initialSnapshot;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        super.initialize(server, groupId, raftStorage);
+        storage = raftStorage;
+        snapshots.init(raftStorage);
+        if (initialSnapshot != null) {
+            writeSnapshot(INITIAL_SNAPSHOT_POSITION, initialSnapshot);
+            setLastAppliedTermIndex(INITIAL_SNAPSHOT_POSITION);
+            relay.restoreSnapshot(initialSnapshot);
+        }
+        Path groupDirectory = raftStorage.getStorageDir().getRoot().toPath();
+        ChecksummedFile.syncTree(groupDirectory.resolve(".."));
+        ChecksummedFile.syncPath(groupDirectory.resolve("../.."));
+        getLifeCycle().startAndTransition(() -> {});
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        ByteString command = entry.getStateMachineLogEntry().getLogData();
+        if (!command.isEmpty()) {
+            relayUnlessDetached(() -> relay.applyCommand(command.toByteArray()));
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex position = getLastAppliedTermIndex();
+        byte[] snapshot = relay.takeSnapshot();
+        synchronized (this) {
+            if (detached) {
+                return -1;
+            }
+        }
+        writeSnapshot(position, snapshot);
+        return position.getIndex();
+    }
+
+    private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
+        File file = snapshots.getSnapshotFile(position.getTerm(), position.getIndex());
+        ChecksummedFile.writePayload(file.toPath(), snapshot);
+        MD5FileUtil.saveMD5File(file, MD5FileUtil.computeMd5ForFile(file));
+        snapshots.loadLatestSnapshot();
+    }
+
+    /** Ratis calls this before it publishes and acknowledges a received snapshot, which it does not sync itself. */
+    @Override
+    public void pause() {
+        try {
+            ChecksummedFile.syncTree(Objects.requireNonNull(storage).getStorageDir().getTmpDir().toPath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        ChecksummedFile.syncPath(Objects.requireNonNull(storage).getStorageDir().getRoot().toPath());
+        getLifeCycle().startAndTransition(() -> {});
+        SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
+        byte[] snapshot = ChecksummedFile.readPayload(latest.getFile().getPath());
+        relayUnlessDetached(() -> relay.restoreSnapshot(snapshot));
+        setLastAppliedTermIndex(latest.getTermIndex());
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        ByteString peerId = getId().toByteString();
+        if (configuration.getOldPeersCount() == 0
+                && configuration.getPeersList().stream().anyMatch(peer -> peer.getId().equals(peerId))) {
+            voter = true;
+        }
+    }
+
+    /** Whether a configuration that names this incarnation has been applied, and with it all earlier commands. */
+    boolean isVoter() {
+        return voter;
+    }
+
+    @Override
+    public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
+        LeaderSession current = session;
+        if (current == null || !current.admitsProposal(transaction.getClientRequest().getClientId())) {
+            throw new StateMachineException("the proposal's leader session has ended", false);
+        }
+        return transaction;
+    }
+
+    /** Begins a session if {@code division} leads and has none. */
+    synchronized void beginSessionIfLeader(RaftServer.Division division) {
+        if (!detached && getSession() == null && division.getInfo().isLeaderReady()) {
+            LeaderSession next = new LeaderSession(division, relay);
+            session = next;
+            next.begin();
+        }
+    }
+
+    @Nullable
+    LeaderSession getSession() {
+        LeaderSession current = session;
+        return current == null || current.hasEnded() ? null : current;
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        try {
+            beginSessionIfLeader(getServer().join().getDivision(getGroupId()));
+        } catch (IOException e) {
+            // The server is closing.
+            endSession();
+        }
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingTransactions) {
+        endSession();
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
+        if (!leaderId.equals(member.getPeerId())) {
+            endSession();
+            relayUnlessDetached(() -> relay.announceFollowing(PeerIds.getNodeId(leaderId.toString())));
+        }
+    }
+
+    /** Ends this incarnation's effect on the state machine, whatever Ratis's threads still do. */
+    synchronized void detach() {
+        endSession();
+        relayUnlessDetached(() -> relay.announceFollowing(null));
+        detached = true;
+    }
+
+    private synchronized void endSession() {
+        LeaderSession current = session;
+        if (current != null) {
+            current.end();
+        }
+    }
+
+    private synchronized void relayUnlessDetached(Runnable event) {
+        if (!detached) {
+            event.run();
+        }
+    }
+}

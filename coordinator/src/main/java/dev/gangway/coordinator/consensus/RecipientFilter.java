@@ -1,0 +1,76 @@
+package dev.gangway.coordinator.consensus;
+
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerCall;
+import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
+import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+
+/**
+ * Rejects a Raft request that is addressed to an earlier incarnation on the same port. Ratis does not compare the
+ * recipient with its own peer id, so it would vote and acknowledge in that incarnation's name. The filter also closes
+ * Ratis's client and administration services, which no node calls.
+ */
+final class RecipientFilter implements ServerInterceptor {
+    private final ByteString peerId;
+
+    RecipientFilter(String peerId) {
+        this.peerId = ByteString.copyFromUtf8(peerId);
+    }
+
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        String serviceName = call.getMethodDescriptor().getServiceName();
+        if (RecoveryRpc.SERVICE_NAME.equals(serviceName)) {
+            return next.startCall(call, headers);
+        }
+        if (!RaftServerProtocolServiceGrpc.SERVICE_NAME.equals(serviceName)) {
+            call.close(Status.UNIMPLEMENTED, new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean rejected;
+
+            @Override
+            public void onMessage(Q request) {
+                if (rejected) {
+                    return;
+                }
+                rejected = !peerId.equals(getHeader(request).getReplyId());
+                if (rejected) {
+                    call.close(Status.NOT_FOUND.withDescription("the addressed incarnation has ended"), new Metadata());
+                } else {
+                    super.onMessage(request);
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!rejected) {
+                    super.onHalfClose();
+                }
+            }
+        };
+    }
+
+    private static RaftRpcRequestProto getHeader(Object request) {
+        if (request instanceof AppendEntriesRequestProto append) {
+            return append.getServerRequest();
+        } else if (request instanceof RequestVoteRequestProto vote) {
+            return vote.getServerRequest();
+        } else if (request instanceof InstallSnapshotRequestProto install) {
+            return install.getServerRequest();
+        } else if (request instanceof StartLeaderElectionRequestProto election) {
+            return election.getServerRequest();
+        }
+        return RaftRpcRequestProto.getDefaultInstance();
+    }
+}

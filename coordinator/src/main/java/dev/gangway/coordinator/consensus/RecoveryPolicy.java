@@ -1,0 +1,180 @@
+package dev.gangway.coordinator.consensus;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides in which Raft group an incarnation takes part. It has no I/O.
+ *
+ * <p>Each incarnation has a new peer id and an empty Raft log, and takes part in at most one group, so no voter ever
+ * forgets a vote or an entry. An incarnation without a group is <em>unused</em>.
+ *
+ * <ol>
+ *   <li>If a group has a leader, an unused incarnation joins it. The leader copies the log and then replaces the node's
+ *       previous peer id by a configuration change.
+ *   <li>If all replicas were unused at one instant, no earlier group can commit again. The replica with the most complete
+ *       stored log then founds a group of those incarnations, with its whole log as the initial snapshot.
+ *   <li>If all replicas are reachable but there is no leader, each retires its incarnation, which leads to step 2.
+ *       Retiring is always safe: it equals a crash and a restart.
+ * </ol>
+ *
+ * <p>Two groups founded at different instants cannot both be without a predecessor's commits and elect a leader: the
+ * incarnations of the earlier one that were still unused are also founders of the later one, so their majorities
+ * intersect. A group that never had a leader has no entry, and its stored logs are ignored in step 2.
+ */
+final class RecoveryPolicy {
+    /** A replica counts as reachable for this long, which covers the time in which it changes its incarnation. */
+    static final long REACHABILITY_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Applies when too many voters have restarted for an election to succeed. */
+    static final long LOST_MAJORITY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Applies in every other case, such as an interrupted configuration change. */
+    static final long LEADERLESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    sealed interface Decision {
+        record Wait(String reason) implements Decision {}
+
+        record Join(GroupIdentity group) implements Decision {}
+
+        record Found(long generation, List<String> founders) implements Decision {}
+
+        /** Fetch the initial snapshot from {@code sourceNodeId} and start as one of the group's founders. */
+        record AcceptFounding(GroupIdentity group, String sourceNodeId) implements Decision {}
+
+        record Retire(String reason) implements Decision {}
+    }
+
+    private final ConsensusConfig config;
+    private @Nullable Long leaderlessSinceNs;
+
+    /** Creates the policy of one incarnation. */
+    RecoveryPolicy(ConsensusConfig config) {
+        this.config = config;
+    }
+
+    /**
+     * Returns the next step.
+     *
+     * @param voters the peer ids in this replica's Raft configuration
+     * @param observations only those made during this incarnation
+     */
+    Decision decide(ReplicaStatus self, List<String> voters, Collection<PeerObservation> observations, long nowNs) {
+        List<PeerObservation> peers = selectReachable(observations, nowNs);
+        List<ReplicaStatus> replicas = Stream.concat(Stream.of(self), peers.stream().map(PeerObservation::status))
+                .toList();
+        GroupIdentity ledGroup = findLedGroup(self, peers);
+        if (self.group() == null) {
+            for (PeerObservation peer : peers) {
+                GroupIdentity group = peer.status().group();
+                if (group != null && group.founders().contains(self.peerId()) && (ledGroup == null || ledGroup.equals(group))) {
+                    return new Decision.AcceptFounding(group, peer.status().findNodeId());
+                }
+            }
+            return ledGroup == null ? decideFounding(self, replicas, peers) : new Decision.Join(ledGroup);
+        }
+        if (ledGroup == null) {
+            return decideWithoutLeader(replicas, voters, nowNs);
+        }
+        leaderlessSinceNs = null;
+        boolean superseded = !ledGroup.equals(self.group())
+                && (self.role() == ReplicaStatus.Role.RECOVERING
+                        || ledGroup.generation() > self.group().generation());
+        return superseded
+                ? new Decision.Retire("the group of generation=" + ledGroup.generation() + " has a leader")
+                : new Decision.Wait("copying the log from the leader");
+    }
+
+    static List<PeerObservation> selectReachable(Collection<PeerObservation> observations, long nowNs) {
+        return observations.stream()
+                .filter(peer -> nowNs - peer.lastRequestNs() < REACHABILITY_NS)
+                .toList();
+    }
+
+    /** Returns the newest group whose leader responds. */
+    static @Nullable GroupIdentity findLedGroup(ReplicaStatus self, List<PeerObservation> peers) {
+        Stream<ReplicaStatus> responding = peers.stream()
+                .filter(peer -> peer.link() == PeerObservation.Link.RESPONDING)
+                .map(PeerObservation::status);
+        return Stream.concat(Stream.of(self), responding)
+                .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+                .map(ReplicaStatus::group)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(GroupIdentity::generation))
+                .orElse(null);
+    }
+
+    private Decision decideFounding(ReplicaStatus self, List<ReplicaStatus> replicas, List<PeerObservation> peers) {
+        if (!hasRequiredReplicas(replicas)) {
+            return describeMissingReplicas(replicas);
+        }
+        if (replicas.stream().anyMatch(status -> status.group() != null) || !haveCommonInstant(peers)) {
+            return new Decision.Wait("waiting for a leader, or for every coordinator to report its stored log");
+        }
+        List<String> damagedNodeIds =
+                replicas.stream().filter(ReplicaStatus::damaged).map(ReplicaStatus::findNodeId).sorted().toList();
+        if (replicas.size() - damagedNodeIds.size() < config.countMajority() && !isForced(replicas)) {
+            return new Decision.Wait("the stored log is damaged on " + String.join(", ", damagedNodeIds)
+                    + "; restore a data directory, or force recovery to continue from the readable part");
+        }
+        ReplicaStatus mostComplete = Collections.max(
+                replicas, Comparator.comparing(ReplicaStatus::position).thenComparing(ReplicaStatus::peerId));
+        if (!mostComplete.equals(self)) {
+            return new Decision.Wait("waiting for " + mostComplete.findNodeId() + ", which has the most complete log");
+        }
+        long highestGeneration =
+                replicas.stream().mapToLong(ReplicaStatus::highestGeneration).max().orElseThrow();
+        List<String> founders = new ArrayList<>(replicas.stream().map(ReplicaStatus::peerId).toList());
+        findMissingNodeIds(replicas).forEach(nodeId -> founders.add(PeerIds.createPeerId(nodeId, "absent")));
+        return new Decision.Found(highestGeneration + 1, founders);
+    }
+
+    /** An incarnation that was unused at its first and its latest report was unused in between. */
+    private static boolean haveCommonInstant(List<PeerObservation> peers) {
+        return peers.stream()
+                .allMatch(first -> peers.stream().allMatch(last -> last.lastRequestNs() - first.firstResponseNs() > 0));
+    }
+
+    private Decision decideWithoutLeader(List<ReplicaStatus> replicas, List<String> voters, long nowNs) {
+        if (!hasRequiredReplicas(replicas)) {
+            leaderlessSinceNs = null;
+            return describeMissingReplicas(replicas);
+        }
+        if (leaderlessSinceNs == null) {
+            leaderlessSinceNs = nowNs;
+        }
+        long liveVoterCount =
+                replicas.stream().filter(status -> voters.contains(status.peerId())).count();
+        long timeoutNs = liveVoterCount < config.countMajority() ? LOST_MAJORITY_TIMEOUT_NS : LEADERLESS_TIMEOUT_NS;
+        return nowNs - leaderlessSinceNs >= timeoutNs
+                ? new Decision.Retire("there is no leader, and liveVoterCount=" + liveVoterCount)
+                : new Decision.Wait("waiting for an election");
+    }
+
+    private boolean hasRequiredReplicas(List<ReplicaStatus> replicas) {
+        return replicas.size() >= (isForced(replicas) ? config.countMajority() : config.replicas().size());
+    }
+
+    private static boolean isForced(List<ReplicaStatus> replicas) {
+        return replicas.stream().anyMatch(ReplicaStatus::forced);
+    }
+
+    private Decision describeMissingReplicas(List<ReplicaStatus> replicas) {
+        return new Decision.Wait("waiting for " + String.join(", ", findMissingNodeIds(replicas))
+                + ": without a leader, recovery needs every coordinator; if one is lost for good, start it with an empty"
+                + " data directory or force recovery");
+    }
+
+    private List<String> findMissingNodeIds(List<ReplicaStatus> replicas) {
+        List<String> nodeIds = new ArrayList<>(config.replicas().keySet());
+        replicas.forEach(status -> nodeIds.remove(status.findNodeId()));
+        return nodeIds;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.gangway.coordinator.consensus;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC service that replicas use to find a group. It shares Ratis's port, and its name carries its version. */
+final class RecoveryRpc {
+    static final String SERVICE_NAME = "gangway.Recovery.v1";
+
+    private static final ObjectMapper MAPPER = new CBORMapper();
+
+    /** The request is the node id that the caller expects at this address. */
+    static final MethodDescriptor<String, ReplicaStatus> GET_STATUS = describeMethod("GetStatus", String.class, ReplicaStatus.class);
+
+    static final MethodDescriptor<GroupIdentity, byte[]> GET_INITIAL_SNAPSHOT =
+            describeMethod("GetInitialSnapshot", GroupIdentity.class, byte[].class);
+
+    private RecoveryRpc() {}
+
+    /** Each function returns null to refuse its request. */
+    static ServerServiceDefinition createService(
+            Function<String, @Nullable ReplicaStatus> getStatus, Function<GroupIdentity, byte @Nullable []> getInitialSnapshot) {
+        return ServerServiceDefinition.builder(SERVICE_NAME)
+                .addMethod(GET_STATUS, ServerCalls.asyncUnaryCall((nodeId, caller) -> sendResponse(caller, getStatus.apply(nodeId))))
+                .addMethod(
+                        GET_INITIAL_SNAPSHOT,
+                        ServerCalls.asyncUnaryCall((group, caller) -> sendResponse(caller, getInitialSnapshot.apply(group))))
+                .build();
+    }
+
+    private static <R> void sendResponse(StreamObserver<R> caller, @Nullable R response) {
+        if (response == null) {
+            caller.onError(Status.NOT_FOUND.asException());
+        } else {
+            caller.onNext(response);
+            caller.onCompleted();
+        }
+    }
+
+    private static <Q, R> MethodDescriptor<Q, R> describeMethod(String name, Class<Q> requestType, Class<R> responseType) {
+        return MethodDescriptor.newBuilder(new CborMarshaller<>(requestType), new CborMarshaller<>(responseType))
+                .setType(MethodDescriptor.MethodType.UNARY)
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
+                .build();
+    }
+
+    private record CborMarshaller<T>(Class<T> type) implements MethodDescriptor.Marshaller<T> {
+        @Override
+        public InputStream stream(T value) {
+            try {
+                return new ByteArrayInputStream(MAPPER.writeValueAsBytes(value));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public T parse(InputStream stream) {
+            try {
+                return MAPPER.readValue(stream, type);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

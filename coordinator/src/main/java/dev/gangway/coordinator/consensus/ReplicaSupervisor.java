@@ -1,0 +1,207 @@
+package dev.gangway.coordinator.consensus;
+
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one {@link Incarnation} after another, and carries out the decisions of {@link RecoveryPolicy} on its own thread. */
+final class ReplicaSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+    private static final long POLL_INTERVAL_MS = 100;
+    private static final long RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** An override that has not taken effect by then must not apply to a later, unrelated outage. */
+    private static final long FORCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final ConsensusConfig config;
+    private final ReplicaStore store;
+    private final StateMachineRelay relay;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, task -> new Thread(task, "consensus-supervisor"), new ThreadPoolExecutor.DiscardPolicy());
+    private final PeerMonitor monitor;
+    private final AtomicBoolean forced = new AtomicBoolean();
+    private long forcedNs;
+    private @Nullable Running running;
+    private long restartNs;
+    private volatile @Nullable String recoveryStatus = "starting";
+    private volatile List<String> healthyReplicas = List.of();
+
+    private record Running(Incarnation incarnation, RecoveryPolicy policy, VoterDuties duties) {}
+
+    /** Binds the consensus port. */
+    ReplicaSupervisor(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay) throws IOException {
+        this.config = config;
+        this.store = store;
+        this.relay = relay;
+        Incarnation first = new Incarnation(config, store, relay, forced);
+        monitor = new PeerMonitor(config, thread, this::advance);
+        running = new Running(first, new RecoveryPolicy(config), new VoterDuties(first, monitor));
+        var unused = thread.scheduleWithFixedDelay(
+                () -> {
+                    monitor.pollPeers();
+                    advance();
+                },
+                0,
+                POLL_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private void advance() {
+        if (thread.isShutdown()) {
+            return;
+        }
+        try {
+            if (running == null && System.nanoTime() - restartNs >= 0) {
+                monitor.resetObservations();
+                Incarnation next = new Incarnation(config, store, relay, forced);
+                running = new Running(next, new RecoveryPolicy(config), new VoterDuties(next, monitor));
+            }
+            if (running != null) {
+                advanceIncarnation(running);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("The metadata replica failed", e);
+            retireIncarnation("restarting the replica after an error: " + e);
+            restartNs = System.nanoTime() + RESTART_DELAY_NS;
+        }
+    }
+
+    private void advanceIncarnation(Running current) throws IOException {
+        Incarnation incarnation = current.incarnation();
+        if (incarnation.hasFailed()) {
+            throw new IOException("the Raft server has closed itself; check the disk of " + config.dataDirectory());
+        }
+        if (hasLeader(incarnation) || System.nanoTime() - forcedNs > FORCE_TIMEOUT_NS) {
+            forced.set(false);
+        }
+        ReplicaStatus self = incarnation.getStatus();
+        RecoveryPolicy.Decision decision =
+                current.policy().decide(self, incarnation.getVoters(), monitor.getObservations(), System.nanoTime());
+        if (decision instanceof RecoveryPolicy.Decision.Retire retire) {
+            retireIncarnation("restarting the replica, because " + retire.reason());
+        } else if (decision instanceof RecoveryPolicy.Decision.Join join) {
+            incarnation.joinGroup(join.group());
+        } else if (decision instanceof RecoveryPolicy.Decision.AcceptFounding accept) {
+            incarnation.acceptFounding(accept.group(), monitor, accept.sourceNodeId());
+        } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
+            // A forced recovery may not know the highest generation. The clock orders it after a missing replica's.
+            long generation = Math.max(found.generation(), System.currentTimeMillis());
+            LOG.info("Continuing the metadata log from {} as generation={}", self.position(), generation);
+            incarnation.foundGroup(new GroupIdentity(generation, UUID.randomUUID().getLeastSignificantBits(), found.founders()));
+        } else if (self.role() == ReplicaStatus.Role.RECOVERING) {
+            publishRecoveryStatus(((RecoveryPolicy.Decision.Wait) decision).reason());
+        } else {
+            actAsVoter(current, self);
+        }
+    }
+
+    private void actAsVoter(Running current, ReplicaStatus self) throws IOException {
+        if (recoveryStatus != null) {
+            LOG.info("The metadata replica is a voter at {}", self.position());
+            current.incarnation().deleteEarlierIncarnations();
+            recoveryStatus = null;
+        }
+        healthyReplicas = Stream.concat(Stream.of(self), current.duties().findHealthyPeers(self).stream())
+                .map(ReplicaStatus::findNodeId)
+                .sorted()
+                .toList();
+        current.duties().performDuties(self);
+    }
+
+    private boolean hasLeader(Incarnation incarnation) {
+        return RecoveryPolicy.findLedGroup(incarnation.getStatus(), findReachablePeers()) != null;
+    }
+
+    private List<PeerObservation> findReachablePeers() {
+        return RecoveryPolicy.selectReachable(monitor.getObservations(), System.nanoTime());
+    }
+
+    private void retireIncarnation(String reason) {
+        publishRecoveryStatus(reason);
+        closeIncarnation();
+        restartNs = System.nanoTime();
+    }
+
+    private void closeIncarnation() {
+        healthyReplicas = List.of();
+        if (running != null) {
+            try {
+                running.incarnation().close();
+            } catch (IOException e) {
+                LOG.warn("Closing the Raft server failed: {}", e.toString());
+            }
+            running = null;
+        }
+    }
+
+    private void publishRecoveryStatus(String status) {
+        if (!status.equals(recoveryStatus)) {
+            LOG.info("The metadata replica is recovering: {}", status);
+            recoveryStatus = status;
+        }
+    }
+
+    @Nullable
+    String getRecoveryStatus() {
+        return recoveryStatus;
+    }
+
+    List<String> getHealthyReplicas() {
+        return healthyReplicas;
+    }
+
+    void transferLeadership() {
+        thread.execute(() -> {
+            try {
+                if (running != null) {
+                    running.duties().transferLeadership(running.incarnation().getStatus());
+                }
+            } catch (IOException e) {
+                LOG.info("The leadership transfer failed: {}", e.toString());
+            }
+        });
+    }
+
+    CompletableFuture<Void> forceRecovery() {
+        return CompletableFuture.runAsync(this::checkAndForceRecovery, thread);
+    }
+
+    private void checkAndForceRecovery() {
+        if (running != null && hasLeader(running.incarnation())) {
+            throw new AdminException(AdminError.Kind.CONFLICT, "the coordinators have a leader and need no recovery");
+        }
+        int reachableCount = 1 + findReachablePeers().size();
+        if (reachableCount < config.countMajority()) {
+            throw new AdminException(
+                    AdminError.Kind.CONFLICT,
+                    "recovery needs " + config.countMajority() + " of " + config.replicas().size() + " coordinators, but reachableCount="
+                            + reachableCount + "; start more, with empty data directories if theirs are lost");
+        }
+        LOG.warn("The operator has forced recovery with reachableCount={} coordinators", reachableCount);
+        forcedNs = System.nanoTime();
+        forced.set(true);
+    }
+
+    @Override
+    public void close() {
+        CompletableFuture.runAsync(
+                        () -> {
+                            thread.shutdown();
+                            closeIncarnation();
+                            monitor.close();
+                        },
+                        thread)
+                .join();
+    }
+}

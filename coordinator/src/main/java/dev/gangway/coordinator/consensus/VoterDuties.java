@@ -1,0 +1,129 @@
+package dev.gangway.coordinator.consensus;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a voter does beyond Raft: the leader admits new incarnations and hands over when it cannot commit, and a follower
+ * shortens the failover after the leader's process has ended. None of it affects safety.
+ *
+ * <p>Thread ownership: the supervisor's thread.
+ */
+final class VoterDuties {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterDuties.class);
+
+    /** A leader with a hung disk still sends heartbeats, so no follower replaces it. */
+    private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MAX_HEALTHY_LAG_ENTRIES = 1000;
+    private static final Comparator<ReplicaStatus> BY_COMPLETENESS =
+            Comparator.comparing(ReplicaStatus::position).thenComparing(ReplicaStatus::peerId);
+
+    private final Incarnation incarnation;
+    private final PeerMonitor monitor;
+    private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
+    private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
+    private int admissionCount;
+    private @Nullable Long leaderClosedNs;
+    private boolean electionStarted;
+
+    VoterDuties(Incarnation incarnation, PeerMonitor monitor) {
+        this.incarnation = incarnation;
+        this.monitor = monitor;
+    }
+
+    void performDuties(ReplicaStatus self) throws IOException {
+        if (self.role() != ReplicaStatus.Role.LEADER) {
+            replaceClosedLeader(self);
+        } else if (incarnation.maintainSession() > COMMIT_STALL_TIMEOUT_NS) {
+            transferLeadership(self);
+        } else {
+            admitIncarnation(self);
+        }
+    }
+
+    /** Returns the other voters that respond and have caught up. */
+    List<ReplicaStatus> findHealthyPeers(ReplicaStatus self) {
+        List<String> voters = incarnation.getVoters();
+        return findRespondingMembers(self)
+                .map(PeerObservation::status)
+                .filter(peer -> peer.role() != ReplicaStatus.Role.RECOVERING && voters.contains(peer.peerId()))
+                .filter(peer -> self.position().index() - peer.position().index() <= MAX_HEALTHY_LAG_ENTRIES)
+                .toList();
+    }
+
+    void transferLeadership(ReplicaStatus self) throws IOException {
+        Optional<PeerObservation> successor = findRespondingMembers(self)
+                .filter(peer -> findHealthyPeers(self).contains(peer.status()))
+                .max(Comparator.comparingLong(PeerObservation::lastRequestNs));
+        if (self.role() == ReplicaStatus.Role.LEADER && successor.isPresent() && mayStartChange()) {
+            LOG.info("Transferring leadership to {}", successor.get().status().findNodeId());
+            trackChange(incarnation.transferLeadership(successor.get().status().peerId()));
+        }
+    }
+
+    private void admitIncarnation(ReplicaStatus self) throws IOException {
+        List<String> voters = incarnation.getVoters();
+        List<String> candidates = findRespondingMembers(self)
+                .map(peer -> peer.status().peerId())
+                .filter(peerId -> !voters.contains(peerId))
+                .toList();
+        if (!candidates.isEmpty() && mayStartChange()) {
+            // Rotates, so that a candidate that cannot catch up does not block another.
+            trackChange(incarnation.replaceVoter(candidates.get(Math.floorMod(admissionCount++, candidates.size()))));
+        }
+    }
+
+    private boolean mayStartChange() {
+        return pendingChange.isDone() && System.nanoTime() - lastChangeNs >= RETRY_DELAY_NS;
+    }
+
+    private void trackChange(CompletableFuture<RaftClientReply> change) {
+        pendingChange = change;
+        lastChangeNs = System.nanoTime();
+    }
+
+    /** Only the voter with the most complete log starts an election, since two at once would split the vote. */
+    private void replaceClosedLeader(ReplicaStatus self) throws IOException {
+        String leaderPeerId = incarnation.getLeaderPeerId();
+        boolean leaderClosed = monitor.getObservations().stream()
+                .anyMatch(peer -> peer.status().peerId().equals(leaderPeerId) && peer.link() == PeerObservation.Link.CLOSED);
+        if (leaderPeerId == null || !leaderClosed) {
+            leaderClosedNs = null;
+            electionStarted = false;
+            return;
+        }
+        if (leaderClosedNs == null) {
+            leaderClosedNs = System.nanoTime();
+            monitor.pollPeers();
+        }
+        long closedNs = leaderClosedNs;
+        List<PeerObservation> others = findRespondingMembers(self)
+                .filter(peer -> peer.status().role() == ReplicaStatus.Role.VOTER)
+                .toList();
+        boolean mostComplete = others.stream()
+                .allMatch(peer -> peer.lastRequestNs() - closedNs >= 0 && BY_COMPLETENESS.compare(self, peer.status()) > 0);
+        if (!electionStarted && !others.isEmpty() && mostComplete) {
+            electionStarted = true;
+            LOG.info("Starting an election, because the connection to {} is closed", PeerIds.getNodeId(leaderPeerId));
+            incarnation.startElection(leaderPeerId);
+        }
+    }
+
+    private Stream<PeerObservation> findRespondingMembers(ReplicaStatus self) {
+        return monitor.getObservations().stream()
+                .filter(peer -> peer.link() == PeerObservation.Link.RESPONDING)
+                .filter(peer -> Objects.equals(peer.status().group(), self.group()));
+    }
+}

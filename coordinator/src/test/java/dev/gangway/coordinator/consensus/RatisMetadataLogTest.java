@@ -1,0 +1,166 @@
+package dev.gangway.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RatisMetadataLogTest {
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    enum DiskState {
+        INTACT,
+        EMPTY,
+        OLD
+    }
+
+    private void startCluster(int replicaCount) {
+        cluster = new TestCluster(directory, replicaCount);
+        cluster.startAll();
+        cluster.commitValues(10);
+        cluster.waitUntilConverged();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void singleReplicaKeepsItsCommandsAndPurgesItsLog() throws IOException {
+        startCluster(1);
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.commitValues(3000);
+            cluster.commitValues(TestCluster.SNAPSHOT_INTERVAL_ENTRIES);
+            cluster.commitValues(5);
+            cluster.stopAll();
+            try (Stream<Path> paths = Files.walk(directory)) {
+                assertThat(paths.mapToLong(path -> path.toFile().length()).sum()).isLessThan(3000 * 200 / 2);
+            }
+            cluster.startAll();
+            cluster.waitUntilConverged();
+        }
+    }
+
+    @Test
+    void everyReplicaRestartsInTurnWithAnotherDiskState() throws IOException {
+        startCluster(3);
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.saveDisk(nodeId);
+        }
+        for (DiskState diskState : DiskState.values()) {
+            String leaderId = cluster.waitForLeader().getNodeId();
+            cluster.stopReplica(leaderId);
+            cluster.commitValues(100);
+            switch (diskState) {
+                case EMPTY -> cluster.eraseDisk(leaderId);
+                case OLD -> cluster.restoreDisk(leaderId);
+                case INTACT -> {}
+            }
+            cluster.startReplica(leaderId);
+            cluster.commitValues(5);
+            cluster.waitUntilConverged();
+        }
+    }
+
+    /** The case in which plain Raft loses commits: one holder is down, and the other has forgotten them. */
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY", "OLD"})
+    void replicasThatLackCommitsWaitForTheOneThatHasThem(DiskState diskState) throws IOException {
+        startCluster(3);
+        String holderId = cluster.waitForLeader().getNodeId();
+        String laggingId = cluster.findFollowerIds().get(0);
+        String resetId = cluster.findFollowerIds().get(1);
+        cluster.saveDisk(resetId);
+        cluster.stopReplica(laggingId);
+        cluster.commitValues(100);
+        cluster.stopAll();
+        if (diskState == DiskState.OLD) {
+            cluster.restoreDisk(resetId);
+        } else {
+            cluster.eraseDisk(resetId);
+        }
+
+        cluster.startReplica(laggingId);
+        cluster.startReplica(resetId);
+        cluster.assertBlockedOn(resetId, holderId);
+
+        cluster.startReplica(holderId);
+        cluster.commitValues(1);
+        cluster.waitUntilConverged();
+    }
+
+    @Test
+    void restartedReplicaDoesNotVoteForItsPreviousIncarnation() throws IOException {
+        startCluster(3);
+        String leaderId = cluster.waitForLeader().getNodeId();
+        String restartedId = cluster.findFollowerIds().get(0);
+        cluster.stopReplica(restartedId);
+        cluster.commitValues(5);
+        cluster.stopReplica(leaderId);
+
+        cluster.startReplica(restartedId);
+        cluster.assertBlockedOn(restartedId, leaderId);
+
+        cluster.eraseDisk(leaderId);
+        cluster.startReplica(leaderId);
+        cluster.commitValues(1);
+        cluster.waitUntilConverged();
+    }
+
+    @Test
+    void forcedRecoveryContinuesWithoutAReplicaThatLaterRejoins() throws IOException {
+        startCluster(3);
+        RatisMetadataLog healthyLog = cluster.waitForLeader().getLog();
+        assertThatThrownBy(() -> healthyLog.forceRecovery().join()).hasMessageContaining("have a leader");
+        cluster.stopAll();
+        cluster.startReplica("coordinator-0");
+        RatisMetadataLog log = cluster.getReplica("coordinator-0").getLog();
+        assertThatThrownBy(() -> log.forceRecovery().join()).hasMessageContaining("needs 2 of 3");
+        cluster.startReplica("coordinator-1");
+        cluster.assertBlockedOn("coordinator-0", "coordinator-2");
+
+        log.forceRecovery().join();
+        cluster.commitValues(5);
+        cluster.startReplica("coordinator-2");
+        cluster.waitUntilConverged();
+    }
+
+    @Test
+    void fiveReplicasSurviveRepeatedCrashesDuringRejoins() throws IOException, InterruptedException {
+        startCluster(5);
+        List<String> restartedIds = List.of(cluster.waitForLeader().getNodeId(), cluster.findFollowerIds().get(0));
+        for (int uptimeMs : new int[] {0, 120, 250}) {
+            for (String nodeId : restartedIds) {
+                cluster.stopReplica(nodeId);
+            }
+            cluster.commitValues(40);
+            cluster.startAll();
+            Thread.sleep(uptimeMs);
+        }
+        cluster.waitUntilConverged();
+    }
+
+    @Test
+    void leadershipTransferKeepsProposalOrder() {
+        startCluster(3);
+        TestReplica leader = cluster.waitForLeader();
+        leader.getLog().transferLeadership();
+        leader.proposeUpTo(500);
+        TestCluster.createWait().until(() -> cluster.findLeader().filter(next -> !next.equals(leader)).isPresent());
+        cluster.commitValues(1000);
+        cluster.waitUntilConverged();
+    }
+}

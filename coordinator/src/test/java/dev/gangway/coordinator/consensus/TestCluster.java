@@ -1,0 +1,163 @@
+package dev.gangway.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.gangway.runtime.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.awaitility.core.ConditionFactory;
+
+/** Replicas on loopback ports in one JVM. The committed state is always the numbers from 0 to some count. */
+final class TestCluster implements AutoCloseable {
+    static final int SNAPSHOT_INTERVAL_ENTRIES = 64;
+
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped replica. */
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(25_000);
+
+    private final Path directory;
+    private final Map<String, Address> addresses = new TreeMap<>();
+    private final Map<String, TestReplica> replicas = new TreeMap<>();
+    private int committedCount;
+
+    TestCluster(Path directory, int replicaCount) {
+        this.directory = directory;
+        for (int index = 0; index < replicaCount; index++) {
+            addresses.put("coordinator-" + index, allocateAddress());
+        }
+    }
+
+    static Address allocateAddress() {
+        while (true) {
+            int port = NEXT_PORT.getAndIncrement();
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return new Address("127.0.0.1", socket.getLocalPort());
+            } catch (IOException e) {
+                assertThat(port).as("no free port: %s", e).isLessThan(25_999);
+            }
+        }
+    }
+
+    ConsensusConfig createConfig(String nodeId) {
+        return new ConsensusConfig(nodeId, addresses, getDataDirectory(nodeId), SNAPSHOT_INTERVAL_ENTRIES);
+    }
+
+    Path getDataDirectory(String nodeId) {
+        return directory.resolve(nodeId);
+    }
+
+    List<String> getNodeIds() {
+        return List.copyOf(addresses.keySet());
+    }
+
+    TestReplica getReplica(String nodeId) {
+        return replicas.get(nodeId);
+    }
+
+    void startAll() {
+        getNodeIds().stream().filter(nodeId -> !replicas.containsKey(nodeId)).forEach(this::startReplica);
+    }
+
+    void startReplica(String nodeId) {
+        TestReplica replica = new TestReplica(createConfig(nodeId));
+        replicas.put(nodeId, replica);
+        replica.start();
+    }
+
+    void stopReplica(String nodeId) throws IOException {
+        replicas.remove(nodeId).close();
+    }
+
+    void eraseDisk(String nodeId) throws IOException {
+        FileUtils.deleteFully(getDataDirectory(nodeId));
+    }
+
+    void saveDisk(String nodeId) throws IOException {
+        Path source = getDataDirectory(nodeId);
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, directory.resolve(nodeId + ".saved").resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    void restoreDisk(String nodeId) throws IOException {
+        eraseDisk(nodeId);
+        Files.move(directory.resolve(nodeId + ".saved"), getDataDirectory(nodeId));
+    }
+
+    Optional<TestReplica> findLeader() {
+        return replicas.values().stream().filter(TestReplica::isLeading).findFirst();
+    }
+
+    TestReplica waitForLeader() {
+        return createWait().until(this::findLeader, Optional::isPresent).orElseThrow();
+    }
+
+    List<String> findFollowerIds() {
+        String leaderId = waitForLeader().getNodeId();
+        return replicas.keySet().stream().filter(nodeId -> !nodeId.equals(leaderId)).toList();
+    }
+
+    /** Checks that the leader has everything committed so far, then commits {@code count} more numbers. */
+    void commitValues(int count) {
+        int endValue = committedCount + count;
+        while (true) {
+            TestReplica leader = waitForLeader();
+            assertThat(leader.getValues().size()).isGreaterThanOrEqualTo(committedCount);
+            leader.proposeUpTo(endValue);
+            createWait().until(() -> !leader.isLeading() || leader.getValues().size() >= endValue);
+            if (leader.getValues().size() >= endValue) {
+                committedCount = endValue;
+                return;
+            }
+        }
+    }
+
+    /** Waits until every running replica is a voter with exactly the committed numbers. */
+    void waitUntilConverged() {
+        List<Long> expectedValues = IntStream.range(0, committedCount).asLongStream().boxed().toList();
+        createWait().untilAsserted(() -> {
+            for (TestReplica replica : replicas.values()) {
+                assertThat(replica.getLog().getRecoveryStatus()).isNull();
+                assertThat(replica.getValues()).isEqualTo(expectedValues);
+            }
+            assertThat(findLeader().map(leader -> leader.getLog().getHealthyReplicas())).contains(List.copyOf(replicas.keySet()));
+        });
+    }
+
+    /** Waits until {@code nodeId} reports that it needs {@code missingNodeId}, and checks that no leader appears. */
+    void assertBlockedOn(String nodeId, String missingNodeId) {
+        createWait().during(Duration.ofMillis(1200)).untilAsserted(() -> {
+            assertThat(getReplica(nodeId).getLog().getRecoveryStatus()).contains("waiting for " + missingNodeId + ":");
+            assertThat(findLeader()).isEmpty();
+        });
+    }
+
+    static ConditionFactory createWait() {
+        return await().atMost(Duration.ofSeconds(60)).pollInterval(Duration.ofMillis(10));
+    }
+
+    void stopAll() throws IOException {
+        for (String nodeId : List.copyOf(replicas.keySet())) {
+            stopReplica(nodeId);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopAll();
+    }
+}

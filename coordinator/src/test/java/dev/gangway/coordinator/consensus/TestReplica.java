@@ -1,0 +1,88 @@
+package dev.gangway.coordinator.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A real Ratis replica whose state is the list of the numbers that it has applied. */
+final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
+    private final ExecutorEventLoop loop = new ExecutorEventLoop();
+    private final List<Long> values = new ArrayList<>();
+    private final String nodeId;
+    private final RatisMetadataLog log;
+    private volatile boolean leading;
+
+    TestReplica(ConsensusConfig config) {
+        nodeId = config.nodeId();
+        log = new RatisMetadataLog(config, loop);
+    }
+
+    void start() {
+        loop.call(() -> {
+            log.start(this);
+            return null;
+        });
+    }
+
+    @Override
+    public void apply(byte[] command) {
+        values.add(ByteBuffer.wrap(command).getLong());
+    }
+
+    @Override
+    public byte[] takeSnapshot() {
+        ByteBuffer snapshot = ByteBuffer.allocate(Long.BYTES * values.size());
+        values.forEach(snapshot::putLong);
+        return snapshot.array();
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+        assertThat(leading).isFalse();
+        values.clear();
+        for (ByteBuffer buffer = ByteBuffer.wrap(snapshot); buffer.hasRemaining(); ) {
+            values.add(buffer.getLong());
+        }
+    }
+
+    @Override
+    public void onLeadershipChange(boolean isLeading, @Nullable String leaderId) {
+        assertThat(leading && isLeading).as("leadership announced twice").isFalse();
+        leading = isLeading;
+    }
+
+    /** If this replica leads, proposes the numbers from the size of its state up to {@code endValue}. */
+    void proposeUpTo(int endValue) {
+        loop.execute(() -> {
+            for (long value = values.size(); leading && value < endValue; value++) {
+                log.append(ByteBuffer.allocate(200).putLong(value).array());
+            }
+        });
+    }
+
+    List<Long> getValues() {
+        return loop.call(() -> List.copyOf(values));
+    }
+
+    String getNodeId() {
+        return nodeId;
+    }
+
+    RatisMetadataLog getLog() {
+        return log;
+    }
+
+    boolean isLeading() {
+        return leading;
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+        loop.close();
+    }
+}
