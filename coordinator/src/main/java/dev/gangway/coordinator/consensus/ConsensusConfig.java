@@ -1,32 +1,41 @@
 package dev.gangway.coordinator.consensus;
 
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.tls.TlsCredentials;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one replica of the metadata log. They are the same at every start.
  *
  * @param replicas the consensus address of every coordinator by node id, this one included
  * @param dataDirectory used by this replica alone; it may be missing, empty or old
+ * @param credentials null for plaintext
  * @param snapshotIntervalEntries the number of log entries between two snapshots
  */
 public record ConsensusConfig(
-        String nodeId, Map<String, Address> replicas, Path dataDirectory, int snapshotIntervalEntries) {
+        String nodeId,
+        Map<String, Address> replicas,
+        Path dataDirectory,
+        @Nullable TlsCredentials credentials,
+        int snapshotIntervalEntries) {
     private static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 8192;
 
     public ConsensusConfig {
         if (!replicas.containsKey(nodeId)) {
-            throw new IllegalArgumentException("nodeId=" + nodeId + " is not among the coordinators " + replicas.keySet());
+            throw new IllegalArgumentException(
+                    "nodeId=" + nodeId + " is not among the coordinators " + replicas.keySet());
         }
         replicas = Collections.unmodifiableMap(new TreeMap<>(replicas));
     }
 
-    public ConsensusConfig(String nodeId, Map<String, Address> replicas, Path dataDirectory) {
-        this(nodeId, replicas, dataDirectory, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+    public ConsensusConfig(
+            String nodeId, Map<String, Address> replicas, Path dataDirectory, @Nullable TlsCredentials credentials) {
+        this(nodeId, replicas, dataDirectory, credentials, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
     }
 
     Address getAddress(String replicaId) {

@@ -50,7 +50,8 @@ final class Incarnation implements AutoCloseable {
     private volatile RaftServer.@Nullable Division division;
     private long nextCallId;
 
-    Incarnation(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay, AtomicBoolean forced) throws IOException {
+    Incarnation(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay, AtomicBoolean forced)
+            throws IOException {
         this.config = config;
         this.store = store;
         this.relay = relay;
@@ -58,10 +59,15 @@ final class Incarnation implements AutoCloseable {
         storedLog = store.selectStoredLog();
         peerId = PeerIds.createPeerId(config.nodeId(), id);
         Parameters parameters = new Parameters();
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, types) -> builder.intercept(new RecipientFilter(peerId))
-                .addService(RecoveryRpc.createService(
-                        nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
-                        requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
+        if (config.credentials() != null) {
+            GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(config));
+        }
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters,
+                (builder, types) -> builder.intercept(new RecipientFilter(peerId))
+                        .addService(RecoveryRpc.createService(
+                                nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
+                                requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(peerId))
                 .setProperties(RatisSettings.createProperties(config, store.getIncarnationDirectory(id)))
@@ -82,17 +88,20 @@ final class Incarnation implements AutoCloseable {
         ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
         LogPosition position = storedLog.position();
         if (running != null && chosenGroup != null) {
-            if (Objects.requireNonNull(stateMachine).isVoter() && running.getInfo().isAlive()) {
+            if (Objects.requireNonNull(stateMachine).isVoter()
+                    && running.getInfo().isAlive()) {
                 role = running.getInfo().isLeaderReady() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.VOTER;
             }
             TermIndex lastEntry = findLastEntry(running);
             position = new LogPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
         }
-        return new ReplicaStatus(peerId, chosenGroup, role, position, store.getHighestGeneration(), storedLog.damaged(), forced.get());
+        return new ReplicaStatus(
+                peerId, chosenGroup, role, position, store.getHighestGeneration(), storedLog.damaged(), forced.get());
     }
 
     private static TermIndex findLastEntry(RaftServer.Division running) {
-        TermIndex lastEntry = running.getRaftLog().isOpened() ? running.getRaftLog().getLastEntryTermIndex() : null;
+        TermIndex lastEntry =
+                running.getRaftLog().isOpened() ? running.getRaftLog().getLastEntryTermIndex() : null;
         return lastEntry == null ? running.getStateMachine().getLastAppliedTermIndex() : lastEntry;
     }
 
@@ -120,8 +129,8 @@ final class Incarnation implements AutoCloseable {
         store.recordGeneration(chosenGroup.generation());
         stateMachine = new RatisStateMachine(relay, initialSnapshot);
         RaftGroup raftGroup = RaftGroup.valueOf(chosenGroup.toRaftGroupId(), createPeers(voters));
-        RaftClientReply reply =
-                server.groupManagement(GroupManagementRequest.newAdd(clientId, server.getId(), nextCallId++, raftGroup, true));
+        RaftClientReply reply = server.groupManagement(
+                GroupManagementRequest.newAdd(clientId, server.getId(), nextCallId++, raftGroup, true));
         if (!reply.isSuccess()) {
             throw new IOException(reply.getException());
         }
@@ -141,14 +150,17 @@ final class Incarnation implements AutoCloseable {
     boolean hasFailed() {
         RaftServer.Division running = division;
         return server.getLifeCycleState() != LifeCycle.State.RUNNING
-                || (running != null && !(running.getInfo().isAlive() && running.getRaftLog().isOpened()));
+                || (running != null
+                        && !(running.getInfo().isAlive() && running.getRaftLog().isOpened()));
     }
 
     List<String> getVoters() {
         RaftServer.Division running = division;
         return running == null
                 ? List.of()
-                : running.getRaftConf().getCurrentPeers().stream().map(peer -> peer.getId().toString()).toList();
+                : running.getRaftConf().getCurrentPeers().stream()
+                        .map(peer -> peer.getId().toString())
+                        .toList();
     }
 
     /** Returns the peer id of the leader that Ratis follows, or null during an election. */
@@ -183,7 +195,12 @@ final class Incarnation implements AutoCloseable {
 
     CompletableFuture<RaftClientReply> transferLeadership(String newLeaderPeerId) throws IOException {
         return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                clientId, server.getId(), getGroupId(), nextCallId++, RaftPeerId.valueOf(newLeaderPeerId), TRANSFER_TIMEOUT_MS));
+                clientId,
+                server.getId(),
+                getGroupId(),
+                nextCallId++,
+                RaftPeerId.valueOf(newLeaderPeerId),
+                TRANSFER_TIMEOUT_MS));
     }
 
     /** Starts an election without waiting for the election timeout, as if {@code leaderPeerId} had handed over. */

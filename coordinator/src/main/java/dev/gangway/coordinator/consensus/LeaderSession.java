@@ -34,7 +34,12 @@ final class LeaderSession {
 
     /** Ratis appends on the submitting thread's time, which may include a wait for the disk; one thread keeps order. */
     private final ExecutorService proposerThread = new ThreadPoolExecutor(
-            1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_QUEUED_PROPOSALS), task -> new Thread(task, "consensus-proposer"));
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_PROPOSALS),
+            task -> new Thread(task, "consensus-proposer"));
 
     private final AtomicLong proposedCount = new AtomicLong();
     private final AtomicLong appliedCount = new AtomicLong();
@@ -74,13 +79,15 @@ final class LeaderSession {
                 .build();
         try {
             // A rejection completes the future before this call returns, so it precedes the next submission.
-            var unused = division.getRaftServer().submitClientRequestAsync(request).whenComplete((reply, error) -> {
-                if (error == null && reply.isSuccess()) {
-                    recordApplied();
-                } else {
-                    recordFailure(error == null ? reply.getException() : error);
-                }
-            });
+            var unused = division.getRaftServer()
+                    .submitClientRequestAsync(request)
+                    .whenComplete((reply, error) -> {
+                        if (error == null && reply.isSuccess()) {
+                            recordApplied();
+                        } else {
+                            recordFailure(error == null ? reply.getException() : error);
+                        }
+                    });
         } catch (IOException e) {
             recordFailure(e);
         }
@@ -102,7 +109,9 @@ final class LeaderSession {
 
     /** Ratis calls this under its lock, immediately before it appends a proposal. */
     boolean admitsProposal(ClientId proposerId) {
-        return !ended && clientId.equals(proposerId) && term == division.getInfo().getCurrentTerm();
+        return !ended
+                && clientId.equals(proposerId)
+                && term == division.getInfo().getCurrentTerm();
     }
 
     /** Returns for how long proposals have been pending without any being applied. */

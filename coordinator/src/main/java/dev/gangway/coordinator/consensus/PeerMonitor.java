@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -17,6 +19,7 @@ import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+import org.jspecify.annotations.Nullable;
 
 /** Polls the status of the other replicas. Thread ownership: the supervisor's thread. */
 final class PeerMonitor implements AutoCloseable {
@@ -35,15 +38,17 @@ final class PeerMonitor implements AutoCloseable {
         this.onObservation = onObservation;
         config.replicas().forEach((nodeId, address) -> {
             if (!nodeId.equals(config.nodeId())) {
-                channels.put(nodeId, createChannel(address));
+                channels.put(nodeId, createChannel(address, RatisSettings.createTlsConfig(config)));
             }
         });
     }
 
-    private static ManagedChannel createChannel(Address address) {
-        return NettyChannelBuilder.forTarget("dns:///" + address)
+    private static ManagedChannel createChannel(Address address, @Nullable GrpcTlsConfig tlsConfig) {
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address);
+        return (tlsConfig == null
+                        ? builder.usePlaintext()
+                        : builder.sslContext(GrpcUtil.buildSslContextForClient(tlsConfig)))
                 .proxyDetector(target -> null)
-                .usePlaintext()
                 .disableRetry()
                 .directExecutor()
                 .maxInboundMessageSize(Integer.MAX_VALUE)
@@ -62,7 +67,9 @@ final class PeerMonitor implements AutoCloseable {
     private void requestStatus(String nodeId, ManagedChannel channel) {
         long requestNs = System.nanoTime();
         ClientCalls.asyncUnaryCall(
-                channel.newCall(RecoveryRpc.GET_STATUS, createOptions(STATUS_TIMEOUT_MS)), nodeId, new StreamObserver<>() {
+                channel.newCall(RecoveryRpc.GET_STATUS, createOptions(STATUS_TIMEOUT_MS)),
+                nodeId,
+                new StreamObserver<>() {
                     @Override
                     public void onNext(ReplicaStatus status) {
                         supervisorThread.execute(() -> recordStatus(nodeId, status, requestNs));
@@ -87,7 +94,8 @@ final class PeerMonitor implements AutoCloseable {
         long firstResponseNs = previous != null && previous.status().peerId().equals(status.peerId())
                 ? previous.firstResponseNs()
                 : System.nanoTime();
-        observations.put(nodeId, new PeerObservation(status, firstResponseNs, requestNs, PeerObservation.Link.RESPONDING));
+        observations.put(
+                nodeId, new PeerObservation(status, firstResponseNs, requestNs, PeerObservation.Link.RESPONDING));
         onObservation.run();
     }
 
@@ -99,7 +107,8 @@ final class PeerMonitor implements AutoCloseable {
                 ? PeerObservation.Link.CLOSED
                 : PeerObservation.Link.TIMED_OUT;
         observations.computeIfPresent(
-                nodeId, (key, last) -> new PeerObservation(last.status(), last.firstResponseNs(), last.lastRequestNs(), link));
+                nodeId,
+                (key, last) -> new PeerObservation(last.status(), last.firstResponseNs(), last.lastRequestNs(), link));
         onObservation.run();
     }
 

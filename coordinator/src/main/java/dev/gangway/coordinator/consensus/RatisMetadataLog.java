@@ -91,7 +91,8 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
     public CompletableFuture<Void> forceRecovery() {
         ReplicaSupervisor started = supervisor;
         return started == null
-                ? CompletableFuture.failedFuture(new AdminException(AdminError.Kind.UNAVAILABLE, "the coordinator is starting"))
+                ? CompletableFuture.failedFuture(
+                        new AdminException(AdminError.Kind.UNAVAILABLE, "the coordinator is starting"))
                 : started.forceRecovery();
     }
 

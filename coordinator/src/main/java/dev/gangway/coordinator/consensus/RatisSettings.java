@@ -1,14 +1,17 @@
 package dev.gangway.coordinator.consensus;
 
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.tls.TlsCredentials;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /** The Ratis settings that differ from its defaults. See journal/consensus-tuning.md. */
 final class RatisSettings {
@@ -25,12 +28,17 @@ final class RatisSettings {
         return properties;
     }
 
+    /** Every use of the port needs a certificate with the node role. */
+    static @Nullable GrpcTlsConfig createTlsConfig(ConsensusConfig config) {
+        TlsCredentials credentials = config.credentials();
+        return credentials == null
+                ? null
+                : new GrpcTlsConfig(credentials.getKeyManager(), credentials.getNodeTrustManager(), true);
+    }
+
     private static void configureTransport(RaftProperties properties, Address address) {
         GrpcConfigKeys.Server.setHost(properties, address.host());
         GrpcConfigKeys.Server.setPort(properties, address.port());
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
         RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // The default backs off to 5 s, during which a follower that has returned gets no heartbeat.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,3, 100ms," + (Integer.MAX_VALUE - 3));

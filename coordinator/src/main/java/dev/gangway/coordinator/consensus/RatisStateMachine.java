@@ -102,7 +102,8 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void pause() {
         try {
-            ChecksummedFile.syncTree(Objects.requireNonNull(storage).getStorageDir().getTmpDir().toPath());
+            ChecksummedFile.syncTree(
+                    Objects.requireNonNull(storage).getStorageDir().getTmpDir().toPath());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -113,7 +114,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
-        ChecksummedFile.syncPath(Objects.requireNonNull(storage).getStorageDir().getRoot().toPath());
+        ChecksummedFile.syncPath(
+                Objects.requireNonNull(storage).getStorageDir().getRoot().toPath());
         getLifeCycle().startAndTransition(() -> {});
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
         byte[] snapshot = ChecksummedFile.readPayload(latest.getFile().getPath());
@@ -125,7 +127,8 @@ final class RatisStateMachine extends BaseStateMachine {
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
         ByteString peerId = getId().toByteString();
         if (configuration.getOldPeersCount() == 0
-                && configuration.getPeersList().stream().anyMatch(peer -> peer.getId().equals(peerId))) {
+                && configuration.getPeersList().stream()
+                        .anyMatch(peer -> peer.getId().equals(peerId))) {
             voter = true;
         }
     }
@@ -138,7 +141,8 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
         LeaderSession current = session;
-        if (current == null || !current.admitsProposal(transaction.getClientRequest().getClientId())) {
+        if (current == null
+                || !current.admitsProposal(transaction.getClientRequest().getClientId())) {
             throw new StateMachineException("the proposal's leader session has ended", false);
         }
         return transaction;

@@ -27,7 +27,8 @@ final class RecipientFilter implements ServerInterceptor {
     }
 
     @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         String serviceName = call.getMethodDescriptor().getServiceName();
         if (RecoveryRpc.SERVICE_NAME.equals(serviceName)) {
             return next.startCall(call, headers);

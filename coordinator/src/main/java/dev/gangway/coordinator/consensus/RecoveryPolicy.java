@@ -68,13 +68,16 @@ final class RecoveryPolicy {
      */
     Decision decide(ReplicaStatus self, List<String> voters, Collection<PeerObservation> observations, long nowNs) {
         List<PeerObservation> peers = selectReachable(observations, nowNs);
-        List<ReplicaStatus> replicas = Stream.concat(Stream.of(self), peers.stream().map(PeerObservation::status))
+        List<ReplicaStatus> replicas = Stream.concat(
+                        Stream.of(self), peers.stream().map(PeerObservation::status))
                 .toList();
         GroupIdentity ledGroup = findLedGroup(self, peers);
         if (self.group() == null) {
             for (PeerObservation peer : peers) {
                 GroupIdentity group = peer.status().group();
-                if (group != null && group.founders().contains(self.peerId()) && (ledGroup == null || ledGroup.equals(group))) {
+                if (group != null
+                        && group.founders().contains(self.peerId())
+                        && (ledGroup == null || ledGroup.equals(group))) {
                     return new Decision.AcceptFounding(group, peer.status().findNodeId());
                 }
             }
@@ -118,8 +121,11 @@ final class RecoveryPolicy {
         if (replicas.stream().anyMatch(status -> status.group() != null) || !haveCommonInstant(peers)) {
             return new Decision.Wait("waiting for a leader, or for every coordinator to report its stored log");
         }
-        List<String> damagedNodeIds =
-                replicas.stream().filter(ReplicaStatus::damaged).map(ReplicaStatus::findNodeId).sorted().toList();
+        List<String> damagedNodeIds = replicas.stream()
+                .filter(ReplicaStatus::damaged)
+                .map(ReplicaStatus::findNodeId)
+                .sorted()
+                .toList();
         if (replicas.size() - damagedNodeIds.size() < config.countMajority() && !isForced(replicas)) {
             return new Decision.Wait("the stored log is damaged on " + String.join(", ", damagedNodeIds)
                     + "; restore a data directory, or force recovery to continue from the readable part");
@@ -129,9 +135,12 @@ final class RecoveryPolicy {
         if (!mostComplete.equals(self)) {
             return new Decision.Wait("waiting for " + mostComplete.findNodeId() + ", which has the most complete log");
         }
-        long highestGeneration =
-                replicas.stream().mapToLong(ReplicaStatus::highestGeneration).max().orElseThrow();
-        List<String> founders = new ArrayList<>(replicas.stream().map(ReplicaStatus::peerId).toList());
+        long highestGeneration = replicas.stream()
+                .mapToLong(ReplicaStatus::highestGeneration)
+                .max()
+                .orElseThrow();
+        List<String> founders =
+                new ArrayList<>(replicas.stream().map(ReplicaStatus::peerId).toList());
         findMissingNodeIds(replicas).forEach(nodeId -> founders.add(PeerIds.createPeerId(nodeId, "absent")));
         return new Decision.Found(highestGeneration + 1, founders);
     }
@@ -150,8 +159,9 @@ final class RecoveryPolicy {
         if (leaderlessSinceNs == null) {
             leaderlessSinceNs = nowNs;
         }
-        long liveVoterCount =
-                replicas.stream().filter(status -> voters.contains(status.peerId())).count();
+        long liveVoterCount = replicas.stream()
+                .filter(status -> voters.contains(status.peerId()))
+                .count();
         long timeoutNs = liveVoterCount < config.countMajority() ? LOST_MAJORITY_TIMEOUT_NS : LEADERLESS_TIMEOUT_NS;
         return nowNs - leaderlessSinceNs >= timeoutNs
                 ? new Decision.Retire("there is no leader, and liveVoterCount=" + liveVoterCount)
@@ -159,7 +169,10 @@ final class RecoveryPolicy {
     }
 
     private boolean hasRequiredReplicas(List<ReplicaStatus> replicas) {
-        return replicas.size() >= (isForced(replicas) ? config.countMajority() : config.replicas().size());
+        return replicas.size()
+                >= (isForced(replicas)
+                        ? config.countMajority()
+                        : config.replicas().size());
     }
 
     private static boolean isForced(List<ReplicaStatus> replicas) {

@@ -21,7 +21,8 @@ final class RecoveryRpc {
     private static final ObjectMapper MAPPER = new CBORMapper();
 
     /** The request is the node id that the caller expects at this address. */
-    static final MethodDescriptor<String, ReplicaStatus> GET_STATUS = describeMethod("GetStatus", String.class, ReplicaStatus.class);
+    static final MethodDescriptor<String, ReplicaStatus> GET_STATUS =
+            describeMethod("GetStatus", String.class, ReplicaStatus.class);
 
     static final MethodDescriptor<GroupIdentity, byte[]> GET_INITIAL_SNAPSHOT =
             describeMethod("GetInitialSnapshot", GroupIdentity.class, byte[].class);
@@ -30,12 +31,16 @@ final class RecoveryRpc {
 
     /** Each function returns null to refuse its request. */
     static ServerServiceDefinition createService(
-            Function<String, @Nullable ReplicaStatus> getStatus, Function<GroupIdentity, byte @Nullable []> getInitialSnapshot) {
+            Function<String, @Nullable ReplicaStatus> getStatus,
+            Function<GroupIdentity, byte @Nullable []> getInitialSnapshot) {
         return ServerServiceDefinition.builder(SERVICE_NAME)
-                .addMethod(GET_STATUS, ServerCalls.asyncUnaryCall((nodeId, caller) -> sendResponse(caller, getStatus.apply(nodeId))))
+                .addMethod(
+                        GET_STATUS,
+                        ServerCalls.asyncUnaryCall((nodeId, caller) -> sendResponse(caller, getStatus.apply(nodeId))))
                 .addMethod(
                         GET_INITIAL_SNAPSHOT,
-                        ServerCalls.asyncUnaryCall((group, caller) -> sendResponse(caller, getInitialSnapshot.apply(group))))
+                        ServerCalls.asyncUnaryCall(
+                                (group, caller) -> sendResponse(caller, getInitialSnapshot.apply(group))))
                 .build();
     }
 
@@ -48,7 +53,8 @@ final class RecoveryRpc {
         }
     }
 
-    private static <Q, R> MethodDescriptor<Q, R> describeMethod(String name, Class<Q> requestType, Class<R> responseType) {
+    private static <Q, R> MethodDescriptor<Q, R> describeMethod(
+            String name, Class<Q> requestType, Class<R> responseType) {
         return MethodDescriptor.newBuilder(new CborMarshaller<>(requestType), new CborMarshaller<>(responseType))
                 .setType(MethodDescriptor.MethodType.UNARY)
                 .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))

@@ -39,13 +39,15 @@ final class ReplicaStore implements AutoCloseable {
         incarnationsDirectory = directory.resolve("incarnations");
         if (Files.exists(generationFile)) {
             try {
-                highestGeneration = ByteBuffer.wrap(ChecksummedFile.readPayload(generationFile)).getLong();
+                highestGeneration = ByteBuffer.wrap(ChecksummedFile.readPayload(generationFile))
+                        .getLong();
             } catch (IOException e) {
                 LOG.warn("Taking the generation from the stored logs: {}", e.toString());
             }
         }
         Files.createDirectories(
-                incarnationsDirectory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                incarnationsDirectory,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         ChecksummedFile.syncPath(directory.resolve(".."));
         lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lockChannel.tryLock() == null) {
@@ -64,8 +66,8 @@ final class ReplicaStore implements AutoCloseable {
                 highestGeneration = Math.max(highestGeneration, GroupIdentity.parseGeneration(groupDirectory));
             }
         }
-        Optional<Map.Entry<Path, StoredLog>> best =
-                logs.entrySet().stream().max(Comparator.comparing(entry -> entry.getValue().position()));
+        Optional<Map.Entry<Path, StoredLog>> best = logs.entrySet().stream()
+                .max(Comparator.comparing(entry -> entry.getValue().position()));
         if (best.isEmpty()) {
             return StoredLog.EMPTY;
         }
@@ -91,7 +93,9 @@ final class ReplicaStore implements AutoCloseable {
     /** Precedes any vote in {@code generation}, so that a later group gets a greater one. */
     void recordGeneration(long generation) throws IOException {
         highestGeneration = Math.max(highestGeneration, generation);
-        ChecksummedFile.writePayload(generationFile, ByteBuffer.allocate(Long.BYTES).putLong(highestGeneration).array());
+        ChecksummedFile.writePayload(
+                generationFile,
+                ByteBuffer.allocate(Long.BYTES).putLong(highestGeneration).array());
     }
 
     /** The incarnation {@code incarnationId} must be a voter: its log then has every commit of the others. */

@@ -98,7 +98,8 @@ final class ReplicaSupervisor implements AutoCloseable {
             // A forced recovery may not know the highest generation. The clock orders it after a missing replica's.
             long generation = Math.max(found.generation(), System.currentTimeMillis());
             LOG.info("Continuing the metadata log from {} as generation={}", self.position(), generation);
-            incarnation.foundGroup(new GroupIdentity(generation, UUID.randomUUID().getLeastSignificantBits(), found.founders()));
+            incarnation.foundGroup(
+                    new GroupIdentity(generation, UUID.randomUUID().getLeastSignificantBits(), found.founders()));
         } else if (self.role() == ReplicaStatus.Role.RECOVERING) {
             publishRecoveryStatus(((RecoveryPolicy.Decision.Wait) decision).reason());
         } else {
@@ -185,8 +186,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (reachableCount < config.countMajority()) {
             throw new AdminException(
                     AdminError.Kind.CONFLICT,
-                    "recovery needs " + config.countMajority() + " of " + config.replicas().size() + " coordinators, but reachableCount="
-                            + reachableCount + "; start more, with empty data directories if theirs are lost");
+                    "recovery needs " + config.countMajority() + " of "
+                            + config.replicas().size() + " coordinators, but reachableCount=" + reachableCount
+                            + "; start more, with empty data directories if theirs are lost");
         }
         LOG.warn("The operator has forced recovery with reachableCount={} coordinators", reachableCount);
         forcedNs = System.nanoTime();

@@ -61,7 +61,9 @@ final class StoredLogReader {
     private void readSnapshot() throws IOException {
         Optional<File> newest = ReplicaStore.listDirectory(groupDirectory.resolve("sm")).stream()
                 .map(Path::toFile)
-                .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches())
+                .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
+                        .matcher(file.getName())
+                        .matches())
                 .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile));
         if (newest.isPresent()) {
             snapshot = ChecksummedFile.readPayload(newest.get().toPath());
@@ -105,7 +107,8 @@ final class StoredLogReader {
             return;
         }
         if (snapshot == null || entry.getIndex() != lastEntry.getIndex() + 1) {
-            throw new UncheckedIOException(new IOException("entries before index=" + entry.getIndex() + " are missing"));
+            throw new UncheckedIOException(
+                    new IOException("entries before index=" + entry.getIndex() + " are missing"));
         }
         lastEntry = TermIndex.valueOf(entry);
         ByteString command = entry.getStateMachineLogEntry().getLogData();

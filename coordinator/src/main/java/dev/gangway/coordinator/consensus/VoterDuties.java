@@ -98,7 +98,8 @@ final class VoterDuties {
     private void replaceClosedLeader(ReplicaStatus self) throws IOException {
         String leaderPeerId = incarnation.getLeaderPeerId();
         boolean leaderClosed = monitor.getObservations().stream()
-                .anyMatch(peer -> peer.status().peerId().equals(leaderPeerId) && peer.link() == PeerObservation.Link.CLOSED);
+                .anyMatch(peer ->
+                        peer.status().peerId().equals(leaderPeerId) && peer.link() == PeerObservation.Link.CLOSED);
         if (leaderPeerId == null || !leaderClosed) {
             leaderClosedNs = null;
             electionStarted = false;
@@ -113,7 +114,8 @@ final class VoterDuties {
                 .filter(peer -> peer.status().role() == ReplicaStatus.Role.VOTER)
                 .toList();
         boolean mostComplete = others.stream()
-                .allMatch(peer -> peer.lastRequestNs() - closedNs >= 0 && BY_COMPLETENESS.compare(self, peer.status()) > 0);
+                .allMatch(peer ->
+                        peer.lastRequestNs() - closedNs >= 0 && BY_COMPLETENESS.compare(self, peer.status()) > 0);
         if (!electionStarted && !others.isEmpty() && mostComplete) {
             electionStarted = true;
             LOG.info("Starting an election, because the connection to {} is closed", PeerIds.getNodeId(leaderPeerId));

@@ -14,7 +14,8 @@ import java.util.function.Supplier;
 
 /** The part of an event loop that {@link RatisMetadataLog} uses. */
 final class ExecutorEventLoop implements EventLoop, AutoCloseable {
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledThreadPoolExecutor thread =
+            new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
     @Override

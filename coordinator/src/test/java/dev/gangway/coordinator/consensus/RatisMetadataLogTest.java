@@ -47,7 +47,8 @@ class RatisMetadataLogTest {
             cluster.commitValues(5);
             cluster.stopAll();
             try (Stream<Path> paths = Files.walk(directory)) {
-                assertThat(paths.mapToLong(path -> path.toFile().length()).sum()).isLessThan(3000 * 200 / 2);
+                assertThat(paths.mapToLong(path -> path.toFile().length()).sum())
+                        .isLessThan(3000 * 200 / 2);
             }
             cluster.startAll();
             cluster.waitUntilConverged();
@@ -141,7 +142,8 @@ class RatisMetadataLogTest {
     @Test
     void fiveReplicasSurviveRepeatedCrashesDuringRejoins() throws IOException, InterruptedException {
         startCluster(5);
-        List<String> restartedIds = List.of(cluster.waitForLeader().getNodeId(), cluster.findFollowerIds().get(0));
+        List<String> restartedIds = List.of(
+                cluster.waitForLeader().getNodeId(), cluster.findFollowerIds().get(0));
         for (int uptimeMs : new int[] {0, 120, 250}) {
             for (String nodeId : restartedIds) {
                 cluster.stopReplica(nodeId);
@@ -159,7 +161,10 @@ class RatisMetadataLogTest {
         TestReplica leader = cluster.waitForLeader();
         leader.getLog().transferLeadership();
         leader.proposeUpTo(500);
-        TestCluster.createWait().until(() -> cluster.findLeader().filter(next -> !next.equals(leader)).isPresent());
+        TestCluster.createWait()
+                .until(() -> cluster.findLeader()
+                        .filter(next -> !next.equals(leader))
+                        .isPresent());
         cluster.commitValues(1000);
         cluster.waitUntilConverged();
     }

@@ -51,7 +51,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     ConsensusConfig createConfig(String nodeId) {
-        return new ConsensusConfig(nodeId, addresses, getDataDirectory(nodeId), SNAPSHOT_INTERVAL_ENTRIES);
+        return new ConsensusConfig(nodeId, addresses, getDataDirectory(nodeId), null, SNAPSHOT_INTERVAL_ENTRIES);
     }
 
     Path getDataDirectory(String nodeId) {
@@ -108,7 +108,9 @@ final class TestCluster implements AutoCloseable {
 
     List<String> findFollowerIds() {
         String leaderId = waitForLeader().getNodeId();
-        return replicas.keySet().stream().filter(nodeId -> !nodeId.equals(leaderId)).toList();
+        return replicas.keySet().stream()
+                .filter(nodeId -> !nodeId.equals(leaderId))
+                .toList();
     }
 
     /** Checks that the leader has everything committed so far, then commits {@code count} more numbers. */
@@ -128,13 +130,15 @@ final class TestCluster implements AutoCloseable {
 
     /** Waits until every running replica is a voter with exactly the committed numbers. */
     void waitUntilConverged() {
-        List<Long> expectedValues = IntStream.range(0, committedCount).asLongStream().boxed().toList();
+        List<Long> expectedValues =
+                IntStream.range(0, committedCount).asLongStream().boxed().toList();
         createWait().untilAsserted(() -> {
             for (TestReplica replica : replicas.values()) {
                 assertThat(replica.getLog().getRecoveryStatus()).isNull();
                 assertThat(replica.getValues()).isEqualTo(expectedValues);
             }
-            assertThat(findLeader().map(leader -> leader.getLog().getHealthyReplicas())).contains(List.copyOf(replicas.keySet()));
+            assertThat(findLeader().map(leader -> leader.getLog().getHealthyReplicas()))
+                    .contains(List.copyOf(replicas.keySet()));
         });
     }
 

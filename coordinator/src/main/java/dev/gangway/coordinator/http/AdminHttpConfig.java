@@ -1,0 +1,33 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.tls.TlsCredentials;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one coordinator's HTTP server.
+ *
+ * @param httpAddresses the HTTP address of every coordinator by node id, this one included
+ * @param credentials null for plain HTTP
+ */
+public record AdminHttpConfig(
+        String nodeId,
+        Map<String, Address> httpAddresses,
+        @Nullable TlsCredentials credentials) {
+    public AdminHttpConfig {
+        if (!httpAddresses.containsKey(nodeId)) {
+            throw new IllegalArgumentException(
+                    "nodeId=" + nodeId + " is not among the coordinators " + httpAddresses.keySet());
+        }
+    }
+
+    Address getListenAddress() {
+        return Objects.requireNonNull(httpAddresses.get(nodeId));
+    }
+
+    String getScheme() {
+        return credentials == null ? "http" : "https";
+    }
+}

@@ -1,0 +1,112 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.coordinator.consensus.RatisMetadataLog;
+import dev.gangway.coordinator.consensus.RecoveryControl;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.tls.TlsCredentials;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the HTTP API, {@code /metrics} and the web page of one coordinator, on one thread of its own. */
+public final class AdminHttpServer implements AutoCloseable {
+    static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int MAX_CONNECTIONS = 256;
+    private static final int IDLE_TIMEOUT_S = 300;
+
+    private final AdminHttpConfig config;
+    private final AdminApi api;
+    private final Dashboard dashboard;
+    private final MetricsPage metricsPage;
+    private final EventLoopGroup thread =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin-http"), NioIoHandler.newFactory());
+    private int connectionCount;
+
+    /** {@code recovery} is the coordinator's {@link RatisMetadataLog}. */
+    public AdminHttpServer(AdminHttpConfig config, AdminService service, RecoveryControl recovery) {
+        this.config = config;
+        ClusterViewReader viewReader = new ClusterViewReader(config.nodeId(), service, recovery, thread);
+        api = new AdminApi(service, recovery, viewReader);
+        dashboard = new Dashboard(config, viewReader);
+        metricsPage = new MetricsPage(viewReader);
+    }
+
+    /**
+     * Binds the port. Any thread may call this.
+     *
+     * @throws UncheckedIOException if the address is unusable
+     */
+    public void start() {
+        Address address = config.getListenAddress();
+        SslContext sslContext = config.credentials() == null ? null : createSslContext(config.credentials());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(thread)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel, sslContext);
+                    }
+                })
+                .bind(address.host(), address.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new UncheckedIOException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), new IOException(bound.cause()));
+        }
+        var unused = thread.scheduleAtFixedRate(
+                dashboard::recordSamples, 0, JobHistory.SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private static SslContext createSslContext(TlsCredentials credentials) {
+        try {
+            return SslContextBuilder.forServer(credentials.getKeyManager())
+                    .trustManager(credentials.getTrustManager())
+                    .clientAuth(ClientAuth.REQUIRE)
+                    .build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext) {
+        channel.closeFuture().addListener(closed -> connectionCount--);
+        if (++connectionCount > MAX_CONNECTIONS) {
+            channel.close();
+            return;
+        }
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        channel.pipeline()
+                .addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_S))
+                .addLast(new HttpServerCodec())
+                .addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES, true))
+                .addLast(new RequestHandler(new RequestGuard(config), api, dashboard, metricsPage));
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.coordinator.consensus.RecoveryControl;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.CoordinatorStatus;
+import dev.gangway.protocol.admin.JobStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what this coordinator knows about the cluster, whether or not it leads. */
+final class ClusterViewReader {
+    private static final long TIMEOUT_MS = 1500;
+
+    private final String nodeId;
+    private final AdminService service;
+    private final RecoveryControl recovery;
+    private final Executor httpThread;
+
+    /** Unless the coordinator leads, {@code cluster} is null and {@code jobs} is empty. */
+    record View(CoordinatorStatus coordinator, @Nullable ClusterStatus cluster, List<JobStatus> jobs) {}
+
+    ClusterViewReader(String nodeId, AdminService service, RecoveryControl recovery, Executor httpThread) {
+        this.nodeId = nodeId;
+        this.service = service;
+        this.recovery = recovery;
+        this.httpThread = httpThread;
+    }
+
+    /** Completes normally, on the HTTP thread. */
+    CompletableFuture<View> readView() {
+        return service.getClusterStatus()
+                .thenCombine(
+                        service.listJobs(),
+                        (cluster, jobs) -> new View(new CoordinatorStatus(nodeId, true, nodeId, null), cluster, jobs))
+                .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .handleAsync((view, failure) -> failure == null ? view : createFollowerView(failure), httpThread);
+    }
+
+    private View createFollowerView(Throwable failure) {
+        String leaderId = Responses.unwrapFailure(failure) instanceof AdminException refusal
+                ? refusal.getError().leaderId()
+                : null;
+        return new View(new CoordinatorStatus(nodeId, false, leaderId, recovery.getRecoveryStatus()), null, List.of());
+    }
+}

@@ -1,0 +1,97 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.protocol.admin.JobStatus;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The files and the data of the read-only web page. Thread ownership: the HTTP thread. */
+final class Dashboard {
+    private static final Map<String, String> CONTENT_TYPE_BY_FILE = Map.of(
+            "index.html", "text/html; charset=utf-8",
+            "dashboard.css", "text/css",
+            "dashboard.js", "text/javascript",
+            "elements.js", "text/javascript",
+            "chart.js", "text/javascript",
+            "nodes.js", "text/javascript",
+            "stages.js", "text/javascript");
+
+    /**
+     * Everything that the page shows.
+     *
+     * @param coordinatorUrls the page of each coordinator by node id
+     * @param selectedJob the name of the job to which {@code samples} belong
+     */
+    record Model(
+            long timeMs,
+            ClusterViewReader.View view,
+            Map<String, String> coordinatorUrls,
+            @Nullable String selectedJob,
+            List<JobHistory.Sample> samples) {}
+
+    private final ClusterViewReader viewReader;
+    private final Map<String, String> coordinatorUrls = new TreeMap<>();
+    private final Map<String, JobHistory> histories = new HashMap<>();
+
+    Dashboard(AdminHttpConfig config, ClusterViewReader viewReader) {
+        this.viewReader = viewReader;
+        config.httpAddresses()
+                .forEach((nodeId, address) -> coordinatorUrls.put(nodeId, config.getScheme() + "://" + address + "/"));
+    }
+
+    static FullHttpResponse loadAsset(String path) {
+        String fileName = path.equals("/") ? "index.html" : path.replaceFirst("/", "");
+        String contentType = CONTENT_TYPE_BY_FILE.get(fileName);
+        if (contentType == null) {
+            throw new HttpException(HttpResponseStatus.NOT_FOUND, "no such page");
+        }
+        try (InputStream content = Objects.requireNonNull(Dashboard.class.getResourceAsStream(fileName))) {
+            return Responses.createResponse(HttpResponseStatus.OK, contentType, content.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void recordSamples() {
+        var unused = viewReader.readView().thenAccept(view -> {
+            if (view.coordinator().leader()) {
+                histories
+                        .keySet()
+                        .retainAll(view.jobs().stream().map(JobStatus::name).toList());
+            }
+            for (JobStatus job : view.jobs()) {
+                histories
+                        .computeIfAbsent(job.name(), name -> new JobHistory())
+                        .recordSample(job, System.currentTimeMillis());
+            }
+        });
+    }
+
+    /** Selects the job {@code jobName}, or else the first one that has not ended. */
+    CompletableFuture<Model> readModel(String jobName) {
+        return viewReader.readView().thenApply(view -> {
+            String selectedJob = view.jobs().stream()
+                    .min(Comparator.comparing((JobStatus job) -> !job.name().equals(jobName))
+                            .thenComparing(job -> job.state().hasEnded()))
+                    .map(JobStatus::name)
+                    .orElse(null);
+            JobHistory history = histories.get(selectedJob);
+            return new Model(
+                    System.currentTimeMillis(),
+                    view,
+                    coordinatorUrls,
+                    selectedJob,
+                    history == null ? List.of() : history.getSamples());
+        });
+    }
+}

@@ -1,0 +1,163 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.JobMetrics;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Renders {@code /metrics}. Every coordinator reports itself, and the active one reports the whole cluster. */
+@SuppressWarnings("LongDoubleConversion") // Prometheus samples are doubles.
+final class MetricsPage {
+    private final ClusterViewReader viewReader;
+
+    MetricsPage(ClusterViewReader viewReader) {
+        this.viewReader = viewReader;
+    }
+
+    CompletableFuture<FullHttpResponse> renderMetrics() {
+        return viewReader.readView().thenApply(view -> {
+            MetricCollector metrics = new MetricCollector();
+            Labels node = Labels.of("node", view.coordinator().nodeId());
+            metrics.addFlag(
+                    "coordinator_leader",
+                    "Whether this is the active coordinator",
+                    node,
+                    view.coordinator().leader());
+            metrics.addFlag(
+                    "coordinator_recovering",
+                    "Whether this coordinator is not yet a voter",
+                    node,
+                    view.coordinator().recoveryStatus() != null);
+            if (view.cluster() != null) {
+                addCluster(metrics, view.cluster());
+            }
+            view.jobs().forEach(job -> addJob(metrics, job));
+            return metrics.createResponse();
+        });
+    }
+
+    private static void addCluster(MetricCollector metrics, ClusterStatus cluster) {
+        metrics.addGauge("slots", "Slots of the usable workers", Labels.EMPTY, cluster.totalSlots());
+        metrics.addGauge("free_slots", "Slots that a new job can get", Labels.EMPTY, cluster.freeSlots());
+        metrics.addGauge(
+                "under_replicated_shards",
+                "Shards with a replica that is down or behind",
+                Labels.EMPTY,
+                cluster.underReplicatedShardCount());
+        metrics.addGauge(
+                "unavailable_shards", "Shards without a serving leader", Labels.EMPTY, cluster.unavailableShardCount());
+        cluster.nodes().forEach(node -> addNode(metrics, node));
+    }
+
+    private static void addNode(MetricCollector metrics, NodeStatus node) {
+        Labels labels = Labels.of("node", node.id(), "role", node.role().name().toLowerCase(Locale.ROOT));
+        metrics.addFlag("node_up", "Whether the node is alive", labels, node.alive());
+        metrics.addFlag(
+                "node_state",
+                "1 for the current state of the node",
+                labels.add("state", node.state().name()),
+                true);
+        if (!node.alive() || node.role() == NodeStatus.NodeRole.COORDINATOR) {
+            return;
+        }
+        metrics.addGauge(
+                "node_clock_offset_seconds",
+                "The node's wall clock minus the active coordinator's",
+                labels,
+                node.clockOffsetMs() / 1e3);
+        if (node.role() == NodeStatus.NodeRole.WORKER) {
+            metrics.addGauge("node_used_slots", "Slots that hold tasks", labels, node.usedSlotCount());
+            metrics.addGauge("node_state_bytes", "Memory used by operator state", labels, node.stateBytes());
+            metrics.addGauge("node_memory_limit_bytes", "The worker's memory limit", labels, node.memoryLimitBytes());
+        } else {
+            metrics.addGauge("node_disk_free_bytes", "Free space on the data disk", labels, node.freeDiskBytes());
+            metrics.addGauge("node_disk_size_bytes", "Size of the data disk", labels, node.totalDiskBytes());
+        }
+    }
+
+    /** The label is {@code job_name}, because Prometheus reserves {@code job} for the scrape target. */
+    private static void addJob(MetricCollector metrics, JobStatus job) {
+        Labels labels = Labels.of("job_name", job.name());
+        for (JobState state : JobState.values()) {
+            metrics.addFlag(
+                    "job_state",
+                    "1 for the current state of the job",
+                    labels.add("state", state.name()),
+                    job.state() == state);
+        }
+        metrics.addCounter("job_restarts", "Restarts of the task group", labels, job.restartCount());
+        metrics.addGauge("job_committed_epoch", "The last committed epoch", labels, job.committedEpoch());
+        metrics.addGauge("job_parallelism", "Tasks per stage in the current group", labels, job.parallelism());
+        metrics.addGauge(
+                "job_requested_parallelism", "Tasks per stage in the job file", labels, job.requestedParallelism());
+        if (job.metrics() != null) {
+            addMeasurements(metrics, labels, job.metrics());
+            for (JobStatus.Stage stage : job.stages()) {
+                Labels stageLabels = labels.add("stage", Integer.toString(stage.stageId()))
+                        .add("topic", Objects.requireNonNullElse(stage.outputTopic(), ""));
+                metrics.addCounter("job_rows", "Rows written in the current attempt", stageLabels, stage.rowCount());
+            }
+        }
+    }
+
+    private static void addMeasurements(MetricCollector metrics, Labels labels, JobMetrics job) {
+        Map.of(
+                        "on_time",
+                        job.onTimeCount(),
+                        "late",
+                        job.lateCount(),
+                        "expired",
+                        job.expiredCount(),
+                        "future",
+                        job.futureCount(),
+                        "malformed",
+                        job.malformedCount())
+                .forEach((recordClass, count) -> metrics.addCounter(
+                        "job_records",
+                        "Input records in the current attempt",
+                        labels.add("class", recordClass),
+                        count));
+        metrics.addCounter("job_duplicates", "Copies dropped in the current attempt", labels, job.duplicateCount());
+        metrics.addGauge("job_input_lag_records", "Input records that the job has not read", labels, job.inputLag());
+        metrics.addGauge(
+                "job_watermark_lag_seconds",
+                "Wall clock minus the committed watermark",
+                labels,
+                job.watermarkLagMs() / 1e3);
+        metrics.addGauge(
+                "job_backpressure_ratio",
+                "Largest share of time in which a worker's sources waited",
+                labels,
+                job.backpressureRatio());
+        metrics.addGauge(
+                "job_busy_ratio", "Largest share of time that a worker spent in operators", labels, job.busyRatio());
+        metrics.addGauge("job_retained_ids", "Ids in the deduplication state", labels, job.retainedIdCount());
+        metrics.addGauge("job_state_bytes", "Memory used by operator state", labels, job.stateBytes());
+        addLatency(
+                metrics,
+                "job_output_latency_seconds",
+                "Age of an epoch's oldest row when it becomes visible",
+                labels,
+                job.outputLatency());
+        addLatency(
+                metrics,
+                "job_commit_latency_seconds",
+                "From closing an epoch to its commit",
+                labels,
+                job.commitLatency());
+    }
+
+    private static void addLatency(
+            MetricCollector metrics, String name, String help, Labels labels, JobMetrics.Latency latency) {
+        metrics.addGauge(name, help, labels.add("percentile", "50"), latency.p50Ms() / 1e3);
+        metrics.addGauge(name, help, labels.add("percentile", "99"), latency.p99Ms() / 1e3);
+        metrics.addGauge(name, help, labels.add("percentile", "100"), latency.maxMs() / 1e3);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.runtime.Role;
+import dev.gangway.runtime.tls.CertificateRoles;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the first request of a connection and then closes it, so a client cannot queue up work or responses. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestHandler.class);
+
+    private final RequestGuard guard;
+    private final AdminApi api;
+    private final Dashboard dashboard;
+    private final MetricsPage metricsPage;
+    private boolean hasRequest;
+
+    RequestHandler(RequestGuard guard, AdminApi api, Dashboard dashboard, MetricsPage metricsPage) {
+        this.guard = guard;
+        this.api = api;
+        this.dashboard = dashboard;
+        this.metricsPage = metricsPage;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (hasRequest) {
+            return;
+        }
+        hasRequest = true;
+        CompletableFuture<FullHttpResponse> response;
+        try {
+            response = routeRequest(context, request);
+        } catch (RuntimeException e) {
+            response = CompletableFuture.failedFuture(e);
+        }
+        response.exceptionallyAsync(Responses::createErrorResponse, context.executor())
+                .thenAccept(completed -> context.writeAndFlush(completed).addListener(ChannelFutureListener.CLOSE));
+    }
+
+    private CompletableFuture<FullHttpResponse> routeRequest(ChannelHandlerContext context, FullHttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            throw new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
+        }
+        SslHandler tls = context.pipeline().get(SslHandler.class);
+        guard.checkRequest(
+                request,
+                tls == null
+                        ? Set.of(Role.values())
+                        : CertificateRoles.getPeerRoles(tls.engine().getSession()));
+        String path;
+        String jobName;
+        try {
+            QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+            path = uri.path();
+            jobName = uri.parameters().getOrDefault("job", List.of("")).get(0);
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed percent-encoding in the URI");
+        }
+        if (path.startsWith("/api/")) {
+            return encodeJson(
+                    context, api.callEndpoint(request.method(), path, ByteBufUtil.getBytes(request.content())));
+        }
+        if (!request.method().equals(HttpMethod.GET)) {
+            throw new HttpException(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path accepts only GET");
+        }
+        return switch (path) {
+            case "/metrics" -> metricsPage.renderMetrics();
+            case "/dashboard.json" -> encodeJson(context, dashboard.readModel(jobName));
+            default -> CompletableFuture.completedFuture(Dashboard.loadAsset(path));
+        };
+    }
+
+    /** Encodes on the HTTP thread, because {@code result} may complete on the coordinator's event loop. */
+    private static CompletableFuture<FullHttpResponse> encodeJson(
+            ChannelHandlerContext context, CompletableFuture<?> result) {
+        return result.thenApplyAsync(
+                value -> Responses.createJsonResponse(HttpResponseStatus.OK, value == null ? Map.of() : value),
+                context.executor());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        // The message of a TLS error may be a dump of the received bytes.
+        LOG.debug(
+                "Closing the HTTP connection of {}: {}",
+                context.channel().remoteAddress(),
+                error.getClass().getName());
+        context.close();
+    }
+}
