@@ -1,0 +1,133 @@
+package dev.gangway.operators.deduplicate;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.exception.ExceptionKeyGroup;
+import dev.gangway.operators.exception.ExceptionRecords;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.ExceptionRows;
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.state.ChangelogWriter;
+import dev.gangway.operators.state.ReleasedRecords;
+import dev.gangway.operators.window.WindowRouter;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.Objects;
+
+/**
+ * The deduplicate stage of one member and attempt. For each canonical copy it writes a unique row and a changelog
+ * entry, routes a count to each window stage, and reports the copy if it is late.
+ */
+public final class DeduplicateOperator {
+    private final String eventTimeField;
+    private final boolean writesUniqueRows;
+    private final WindowRouter[] windowRouters;
+    private final ReleasedRecords released = new ReleasedRecords();
+    private final CanonicalCopies copies = new CanonicalCopies();
+    private final RecordBatchWriter rowWriter = new RecordBatchWriter();
+    private final ChangelogWriter changelogWriter = new ChangelogWriter();
+    private final ByteWriter lateRecord = new ByteWriter(256);
+    private final Key lateId = new Key();
+    private long combinedWatermark = Long.MIN_VALUE;
+    private long uniqueCount;
+    private long duplicateCount;
+
+    /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
+    public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
+        eventTimeField = job.source().eventTimeField();
+        writesUniqueRows =
+                Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
+        WindowRouter.Combining combining = combine ? WindowRouter.Combining.PER_SLIDE : WindowRouter.Combining.NONE;
+        windowRouters = job.windows().stream()
+                .map(window -> new WindowRouter(job, window, router, combining))
+                .toArray(WindowRouter[]::new);
+    }
+
+    /**
+     * Processes the held events of {@code group} whose effective time is below {@code watermark}.
+     *
+     * @param lateReports has the same key group, and is advanced to {@code watermark} afterwards
+     */
+    public void advance(
+            DeduplicateKeyGroup group,
+            long watermark,
+            BatchSink uniqueRows,
+            BatchSink changelog,
+            ExceptionKeyGroup lateReports) {
+        if (watermark != combinedWatermark) {
+            // A combined count has a single effective time, so it must not span two epochs.
+            flush();
+            combinedWatermark = watermark;
+        }
+        if (!group.heldRecords.startRelease(watermark)) {
+            return;
+        }
+        rowWriter.start(uniqueRows, group.keyGroup, 0);
+        changelogWriter.start(changelog, group.keyGroup);
+        while (group.heldRecords.releaseNext(released)) {
+            copies.selectCopies(released, group.ids);
+            int copyCount = copies.getCopyCount();
+            for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
+                writeCopy(copies.getRecordIndex(copyIndex), lateReports);
+            }
+            uniqueCount += copyCount;
+            duplicateCount += released.getRecordCount() - copyCount;
+        }
+        rowWriter.finish();
+        changelogWriter.finish();
+    }
+
+    /** Routes the combined counts. Call it before each barrier. */
+    public void flush() {
+        for (WindowRouter windowRouter : windowRouters) {
+            windowRouter.flush();
+        }
+    }
+
+    public long getUniqueCount() {
+        return uniqueCount;
+    }
+
+    public long getDuplicateCount() {
+        return duplicateCount;
+    }
+
+    private void writeCopy(int recordIndex, ExceptionKeyGroup lateReports) {
+        byte[] array = released.getArray();
+        int record = released.getOffset(recordIndex);
+        long effectiveTime = released.getEffectiveTime(recordIndex);
+        int idOffset = record + EventRecords.ID_OFFSET;
+        int position = EventRecords.findLatenessOffset(array, record);
+        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, position - idOffset);
+
+        long latenessMs = Bytes.getVarint(array, position);
+        position += Bytes.getVarintSize(latenessMs);
+        long eventTime = effectiveTime - latenessMs;
+        for (WindowRouter windowRouter : windowRouters) {
+            int keyLength = Key.getEncodedLength(array, position);
+            windowRouter.routeEvent(array, position, keyLength, eventTime, effectiveTime);
+            position += keyLength;
+        }
+        if (writesUniqueRows) {
+            rowWriter.appendRow(null, array, position, released.getEndOffset(recordIndex) - position);
+            rowWriter.setTimestampMs(Math.max(0, effectiveTime));
+        }
+        if (latenessMs != 0) {
+            reportLateCopy(array, record, eventTime, effectiveTime, lateReports);
+        }
+    }
+
+    private void reportLateCopy(
+            byte[] array, int record, long eventTime, long effectiveTime, ExceptionKeyGroup lateReports) {
+        byte[] row = ExceptionRows.encodeLateRow(
+                eventTimeField,
+                lateId.setEncoded(array, record + EventRecords.ID_OFFSET),
+                eventTime,
+                effectiveTime,
+                EventRecords.getPartition(array, record),
+                EventRecords.getInputOffset(array, record));
+        ExceptionRecords.encodeRecord(lateRecord, lateId, effectiveTime, row);
+        lateReports.accept(lateRecord.getArray(), 0, lateRecord.getLength());
+    }
+}

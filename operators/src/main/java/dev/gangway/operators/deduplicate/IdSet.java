@@ -1,0 +1,180 @@
+package dev.gangway.operators.deduplicate;
+
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.EntryLog;
+import dev.gangway.operators.state.SegmentedHashTable;
+import java.util.Arrays;
+
+/**
+ * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
+ *
+ * <p>A slot is one long: 29 bits of the hash, then the low 35 bits of a log position. Expiry only moves the head of the
+ * log, which makes the slots that point below it dead. A lookup compares the whole id and the stored time, so a result
+ * never depends on when memory was freed. If an id returns after the retention, the value of its new entry is the
+ * position of the previous one, which lets an undo restore the slot.
+ *
+ * <p>A truncated position is unambiguous while it is less than 2^35 below the tail. The log spans at most 5/8 of that,
+ * and a sweep removes the dead slots of the whole index each time the tail advances by 1/8.
+ */
+final class IdSet extends SegmentedHashTable {
+    private static final int POSITION_BITS = 35;
+    private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+    private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
+    private static final int HASH_UNIT = 1 << (POSITION_BITS - Integer.SIZE);
+    private static final int PREFETCH_ID_COUNT = 128;
+
+    private final long retentionMs;
+    private final EntryLog log = new EntryLog();
+    private final EntryCursor candidate = new EntryCursor(log);
+    private long nextSweepPosition = 1L << Integer.SIZE;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    IdSet(long retentionMs) {
+        super(1);
+        this.retentionMs = retentionMs;
+    }
+
+    /** The part of the key's hash that a slot stores. It is never 0, so a used slot is not. */
+    static int computeHash(byte[] array, int offset, int length) {
+        int hash = (int) Key.computeHash(array, offset, length) & -HASH_UNIT;
+        return hash == 0 ? HASH_UNIT : hash;
+    }
+
+    long getIdCount() {
+        return log.getEntryCount();
+    }
+
+    long getLastTime() {
+        return log.getLastTime();
+    }
+
+    long getTotalMemoryBytes() {
+        return getMemoryBytes() + log.getMemoryBytes();
+    }
+
+    /** Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#results}. */
+    void addIds(IdBatch batch) {
+        for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
+            int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
+            sweepAheadOfTail();
+            prefetchSlots(batch.hashes, start, end);
+            for (int index = start; index < end; index++) {
+                batch.results[index] =
+                        addId(batch.times[index], batch.hashes[index], batch.array, batch.offsets[index]);
+            }
+        }
+    }
+
+    /** Removes the entries at or after {@code watermark}. */
+    void undoFrom(long watermark) {
+        EntryCursor entry = new EntryCursor(log);
+        entry.seekTime(watermark);
+        long newTail = entry.getPosition();
+        long deadPosition = log.getHeadPosition() - 1;
+        for (; entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
+            // An id's slot points to the last of its entries; the first removed one knows what to restore.
+            long previous = entry.getValue();
+            if (previous < newTail) {
+                int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+                long[] segment = getSegment(hash);
+                int index = findSlot(segment, hash, entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+                segment[index] = encodeSlot(hash, Math.max(previous, deadPosition));
+            }
+        }
+        log.truncateFrom(watermark);
+    }
+
+    /** Frees entries that no copy at or after {@code watermark} can duplicate. */
+    void releaseBefore(long watermark) {
+        log.releaseBefore(watermark - retentionMs);
+        shrinkSegment(log.getEntryCount());
+    }
+
+    private void prefetchSlots(int[] hashes, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += prefetchSlot(hashes[index]);
+        }
+        prefetchSum = sum;
+    }
+
+    private long addId(long time, int hash, byte[] array, int offset) {
+        int length = Key.getEncodedLength(array, offset);
+        long[] segment = getSegment(hash);
+        int index = findSlot(segment, hash, array, offset, length);
+        long previousPosition = 0;
+        if (segment[index] == 0) {
+            index = claimSlot(segment, hash, index);
+            segment = getSegment(hash);
+        } else if (time - candidate.getTime() <= retentionMs) {
+            return ~candidate.getPosition();
+        } else {
+            previousPosition = candidate.getPosition();
+        }
+        long position = log.appendEntry(time, previousPosition, array, offset, length);
+        segment[index] = encodeSlot(hash, position);
+        return position;
+    }
+
+    /** Returns the index of the id's slot, with {@link #candidate} at its entry, or else that of an empty slot. */
+    private int findSlot(long[] segment, int hash, byte[] array, int offset, int length) {
+        int index = getHomeIndex(segment, hash);
+        for (long slot = segment[index]; slot != 0; slot = segment[index]) {
+            if (getHash(slot) == hash && refersToId(slot, array, offset, length)) {
+                break;
+            }
+            index = getNextIndex(segment, index);
+        }
+        return index;
+    }
+
+    private boolean refersToId(long slot, byte[] array, int offset, int length) {
+        long head = log.getHeadPosition();
+        long position = head + ((slot - head) & POSITION_MASK);
+        if (position >= log.getTailPosition()) {
+            return false;
+        }
+        candidate.seekPosition(position);
+        int keyOffset = candidate.getKeyOffset();
+        return Arrays.equals(
+                candidate.getArray(), keyOffset, keyOffset + candidate.getKeyLength(), array, offset, offset + length);
+    }
+
+    /** Hash values and positions are swept at the same rate, so one round takes 2^32 positions. */
+    private void sweepAheadOfTail() {
+        while (nextSweepPosition <= log.getTailPosition()) {
+            if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
+                throw new IllegalStateException("one key group retains idCount=" + getIdCount() + " in more than "
+                        + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
+            }
+            nextSweepPosition += sweepNextSegment();
+        }
+    }
+
+    @Override
+    protected int collectLiveSlots(long[] segment, long[] words, int[] hashes) {
+        long head = log.getHeadPosition();
+        long span = log.getTailPosition() - head;
+        int liveCount = 0;
+        for (int index = FIRST_SLOT_INDEX; index < segment.length; index++) {
+            long slot = segment[index];
+            words[liveCount] = slot;
+            hashes[liveCount] = getHash(slot);
+            // The sign bits stand for slot != 0 and position < tail. A branch on them would be unpredictable.
+            liveCount += (int) (((slot | -slot) & (((slot - head) & POSITION_MASK) - span)) >>> 63);
+        }
+        return liveCount;
+    }
+
+    private static long encodeSlot(int hash, long position) {
+        return (long) hash << Integer.SIZE | (position & POSITION_MASK);
+    }
+
+    private static int getHash(long slot) {
+        return (int) (slot >>> Integer.SIZE) & -HASH_UNIT;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.gangway.operators.state;
+
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.protocol.log.RecordBatches;
+import java.util.zip.CRC32C;
+
+/** A reusable cursor over the entries of a batch that {@link ChangelogWriter} wrote. */
+public final class ChangelogReader extends StateEntry {
+    private final RecordCursor records = new RecordCursor();
+    private final CRC32C crc = new CRC32C();
+    private long baseTime;
+    private int nextOffset;
+    private int limit;
+
+    /**
+     * Positions the cursor before the first entry.
+     *
+     * @param minTime the lowest time that the state can still accept
+     * @throws IllegalStateException if the batch is corrupt, has an unknown version or starts below {@code minTime}
+     */
+    public void wrapBatch(byte[] batch, int offset, int length, long minTime) {
+        crc.reset();
+        crc.update(batch, offset + RecordBatches.ATTRIBUTES_OFFSET, length - RecordBatches.ATTRIBUTES_OFFSET);
+        if ((int) crc.getValue() != Integer.reverseBytes(Bytes.getInt(batch, offset + RecordBatches.CRC_OFFSET))) {
+            throw new IllegalStateException("a changelog batch of length=" + length + " has a wrong checksum");
+        }
+        records.wrapBatch(batch, offset, length).readNextRecord();
+        int valueOffset = records.getValueOffset();
+        if (batch[valueOffset] != ChangelogWriter.FORMAT_VERSION) {
+            throw new IllegalStateException("a changelog batch has formatVersion=" + batch[valueOffset]
+                    + "; this release reads only version " + ChangelogWriter.FORMAT_VERSION);
+        }
+        baseTime = Bytes.getLong(batch, valueOffset + 1);
+        if (baseTime < minTime) {
+            throw new IllegalStateException("a changelog batch is repeated or out of order: baseTime=" + baseTime
+                    + " is below minTime=" + minTime);
+        }
+        array = batch;
+        nextOffset = valueOffset + ChangelogWriter.HEADER_BYTES;
+        limit = valueOffset + records.getValueLength();
+    }
+
+    /** Returns false after the last entry. */
+    public boolean readNextEntry() {
+        if (nextOffset >= limit) {
+            return false;
+        }
+        decodeEntry(nextOffset, baseTime);
+        nextOffset = getEndOffset();
+        return true;
+    }
+}

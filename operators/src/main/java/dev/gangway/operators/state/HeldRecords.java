@@ -1,0 +1,107 @@
+package dev.gangway.operators.state;
+
+import dev.gangway.operators.format.Bytes;
+import java.util.Arrays;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
+ * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
+ */
+public final class HeldRecords {
+    private static final int CACHED_BUCKET_COUNT = 8;
+
+    private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
+
+    /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
+    private final @Nullable TimeBucket[] cachedBuckets = new TimeBucket[CACHED_BUCKET_COUNT];
+
+    /** Removed from the tree, but still visible through the last {@link ReleasedRecords}. */
+    private @Nullable TimeBucket drainedBucket;
+
+    private long earliestTime = Long.MAX_VALUE;
+    private long releasedWatermark = Long.MIN_VALUE;
+    private long memoryBytes;
+
+    /** Copies the record. Its effective time must not be below a watermark that was already released. */
+    public void addRecord(byte[] record, int offset, int length) {
+        long effectiveTime = Bytes.getLong(record, offset);
+        if (effectiveTime < releasedWatermark) {
+            throw new IllegalStateException(
+                    "a record with effectiveTime=" + effectiveTime + " arrived after watermark=" + releasedWatermark);
+        }
+        TimeBucket bucket = getOrCreateBucket(effectiveTime);
+        int previousBytes = bucket.getMemoryBytes();
+        bucket.addRecord(effectiveTime, record, offset, length);
+        memoryBytes += bucket.getMemoryBytes() - previousBytes;
+        earliestTime = Math.min(earliestTime, effectiveTime);
+    }
+
+    /** Returns whether a record is below {@code watermark}. From now on, no such record may be added. */
+    public boolean startRelease(long watermark) {
+        releasedWatermark = Math.max(releasedWatermark, watermark);
+        return earliestTime < releasedWatermark;
+    }
+
+    /**
+     * Points {@code released} at the next records below the watermark of {@link #startRelease}, or returns false if
+     * none is left. The records are valid until the next call.
+     */
+    public boolean releaseNext(ReleasedRecords released) {
+        if (drainedBucket != null) {
+            drainedBucket.recycleArray();
+            drainedBucket = null;
+        }
+        if (earliestTime >= releasedWatermark) {
+            return false;
+        }
+        TimeBucket bucket = getOrCreateBucket(earliestTime);
+        bucket.releaseRecords(releasedWatermark, released);
+        if (bucket.isEmpty()) {
+            bucketsByStartTime.remove(bucket.getStartTime());
+            cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
+            memoryBytes -= bucket.getMemoryBytes();
+            drainedBucket = bucket;
+        }
+        earliestTime = bucketsByStartTime.isEmpty()
+                ? Long.MAX_VALUE
+                : getOrCreateBucket(bucketsByStartTime.firstKey()).getEarliestTime();
+        return true;
+    }
+
+    /** Drops all records, and accepts effective times from {@code watermark} on. */
+    public void reset(long watermark) {
+        bucketsByStartTime.values().forEach(TimeBucket::recycleArray);
+        bucketsByStartTime.clear();
+        Arrays.fill(cachedBuckets, null);
+        earliestTime = Long.MAX_VALUE;
+        releasedWatermark = watermark;
+        memoryBytes = 0;
+    }
+
+    public long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    private TimeBucket getOrCreateBucket(long effectiveTime) {
+        long startTime = effectiveTime & -TimeBucket.WIDTH_MS;
+        TimeBucket bucket = cachedBuckets[getCacheIndex(startTime)];
+        return bucket != null && bucket.getStartTime() == startTime ? bucket : loadBucket(startTime);
+    }
+
+    private TimeBucket loadBucket(long startTime) {
+        TimeBucket bucket = bucketsByStartTime.get(startTime);
+        if (bucket == null) {
+            bucket = new TimeBucket(startTime);
+            bucketsByStartTime.put(startTime, bucket);
+            memoryBytes += bucket.getMemoryBytes();
+        }
+        cachedBuckets[getCacheIndex(startTime)] = bucket;
+        return bucket;
+    }
+
+    private static int getCacheIndex(long startTime) {
+        return (int) (startTime / TimeBucket.WIDTH_MS) & (CACHED_BUCKET_COUNT - 1);
+    }
+}

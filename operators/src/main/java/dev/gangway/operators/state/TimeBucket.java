@@ -1,0 +1,109 @@
+package dev.gangway.operators.state;
+
+import dev.gangway.operators.format.Bytes;
+
+/**
+ * The held records of {@link #WIDTH_MS} consecutive milliseconds, in one pooled array. Each millisecond has a linked
+ * list, so a release needs no sort.
+ *
+ * <p>Layout: one int per millisecond with the offset of its newest record, or 0; then for each record the offset of
+ * the previous one of its millisecond (int), its length (int) and its bytes.
+ */
+final class TimeBucket {
+    static final int WIDTH_MS = Integer.SIZE;
+
+    private static final int LIST_HEADS_BYTES = WIDTH_MS * Integer.BYTES;
+    private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** This object, its array header and its tree node. */
+    private static final int OVERHEAD_BYTES = 120;
+
+    private final long startTime;
+    private byte[] array = BufferPool.acquireBuffer(2 * LIST_HEADS_BYTES);
+    private int length = LIST_HEADS_BYTES;
+
+    /** Bit i is set if records of {@code startTime + i} are held. */
+    private int heldMask;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
+
+    TimeBucket(long startTime) {
+        this.startTime = startTime;
+        for (int offset = 0; offset < LIST_HEADS_BYTES; offset += Long.BYTES) {
+            Bytes.putLong(array, offset, 0);
+        }
+    }
+
+    static int getRecordLength(byte[] array, int recordOffset) {
+        return Bytes.getInt(array, recordOffset - Integer.BYTES);
+    }
+
+    long getStartTime() {
+        return startTime;
+    }
+
+    boolean isEmpty() {
+        return heldMask == 0;
+    }
+
+    /** Requires a held record. */
+    long getEarliestTime() {
+        return startTime + Integer.numberOfTrailingZeros(heldMask);
+    }
+
+    int getMemoryBytes() {
+        return OVERHEAD_BYTES + array.length;
+    }
+
+    void addRecord(long effectiveTime, byte[] record, int offset, int recordLength) {
+        int recordOffset = length + RECORD_HEADER_BYTES;
+        int newLength = recordOffset + recordLength;
+        if (newLength > array.length) {
+            byte[] larger = BufferPool.acquireBuffer(newLength);
+            System.arraycopy(array, 0, larger, 0, length);
+            BufferPool.recycleBuffer(array);
+            array = larger;
+        }
+        int timeIndex = (int) (effectiveTime - startTime);
+        Bytes.putInt(array, length, Bytes.getInt(array, timeIndex * Integer.BYTES));
+        Bytes.putInt(array, length + Integer.BYTES, recordLength);
+        System.arraycopy(record, offset, array, recordOffset, recordLength);
+        Bytes.putInt(array, timeIndex * Integer.BYTES, recordOffset);
+        heldMask |= 1 << timeIndex;
+        length = newLength;
+    }
+
+    /** Moves the records below {@code watermark}, which is above the start time, to {@code released}. */
+    void releaseRecords(long watermark, ReleasedRecords released) {
+        int dueMask = heldMask & (int) ((1L << Math.min(watermark - startTime, WIDTH_MS)) - 1);
+        heldMask &= ~dueMask;
+        prefetchRecords();
+        released.reset(array);
+        while (dueMask != 0) {
+            int timeIndex = WIDTH_MS - 1 - Integer.numberOfLeadingZeros(dueMask);
+            dueMask ^= 1 << timeIndex;
+            for (int offset = Bytes.getInt(array, timeIndex * Integer.BYTES);
+                    offset != 0;
+                    offset = Bytes.getInt(array, offset - RECORD_HEADER_BYTES)) {
+                released.addRecord(offset);
+            }
+        }
+        released.reverseOrder();
+    }
+
+    /** Sequential loads overlap their cache misses; the dependent loads of a list traversal do not. */
+    private void prefetchRecords() {
+        int sum = 0;
+        for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+            sum += array[offset];
+        }
+        prefetchSum = sum;
+    }
+
+    void recycleArray() {
+        BufferPool.recycleBuffer(array);
+    }
+}

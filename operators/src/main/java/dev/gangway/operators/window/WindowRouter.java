@@ -1,0 +1,73 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.Key;
+import dev.gangway.protocol.job.JobSpec;
+
+/**
+ * Routes events to the {@link WindowInput}s of one window stage. Combining keeps a hot key from overloading its owner.
+ *
+ * <p>The shuffle record is the effective time (long), the {@link Increments} value (varint) and the key.
+ */
+public final class WindowRouter {
+    static final int INCREMENT_OFFSET = Long.BYTES;
+
+    /** Which on-time events of a key become one record, between two calls of {@link #flush}. */
+    public enum Combining {
+        NONE,
+        PER_MILLISECOND,
+        /** Requires that all events between two flushes belong to the same epoch. */
+        PER_SLIDE
+    }
+
+    private final RecordRouter router;
+    private final Combining combining;
+    private final int stageId;
+    private final int keyGroupCount;
+    private final long largestSizeMs;
+    private final Slide slide;
+    private final CountCombiner combiner = new CountCombiner(this::routeIncrement);
+    private final byte[] record = new byte[INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES + Key.MAX_ENCODED_BYTES];
+
+    public WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, Combining combining) {
+        this.router = router;
+        this.combining = combining;
+        stageId = window.stageId();
+        keyGroupCount = job.maxParallelism();
+        largestSizeMs = window.findLargestSizeMs();
+        slide = new Slide(window.slideMs());
+    }
+
+    /** Drops an event that is too late for every window. */
+    public void routeEvent(byte[] key, int keyOffset, int keyLength, long eventTime, long effectiveTime) {
+        long slideStart = slide.findStart(effectiveTime);
+        long increment = Increments.ONE_ON_TIME;
+        if (eventTime < slideStart) {
+            long eventSlideStart = slide.findStart(eventTime);
+            if (slideStart - eventSlideStart >= largestSizeMs) {
+                return;
+            }
+            increment = Increments.encodeLate(effectiveTime - eventSlideStart);
+        }
+        if (combining == Combining.NONE) {
+            long keyHash = Key.computeHash(key, keyOffset, keyLength);
+            routeIncrement(effectiveTime, increment, keyHash, key, keyOffset, keyLength);
+        } else {
+            long intervalStart = combining == Combining.PER_SLIDE ? slideStart : effectiveTime;
+            combiner.addIncrement(intervalStart, effectiveTime, increment, key, keyOffset, keyLength);
+        }
+    }
+
+    /** Routes the combined events. */
+    public void flush() {
+        combiner.drainIncrements();
+    }
+
+    private void routeIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength) {
+        Bytes.putLong(record, 0, time);
+        int position = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
+        System.arraycopy(key, keyOffset, record, position, keyLength);
+        router.route(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, position + keyLength);
+    }
+}
