@@ -1,0 +1,135 @@
+package dev.gangway.worker;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Environment;
+import dev.gangway.shuffle.ShuffleTransport;
+import dev.gangway.worker.log.LogClient;
+import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.task.GroupMember;
+import dev.gangway.worker.task.LoopServices;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
+final class DataLoop {
+    private final String workerId;
+    private final int loopIndex;
+    private final LoopServices services;
+    private final Consumer<NodeMessage.AttemptReport> reports;
+    private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
+
+    /** {@code reports} receives the messages for the coordinator. */
+    DataLoop(WorkerConfig config, int loopIndex, Environment environment, Consumer<NodeMessage.AttemptReport> reports) {
+        this.workerId = config.nodeId();
+        this.loopIndex = loopIndex;
+        this.reports = reports;
+        services = new LoopServices(
+                environment.loop(),
+                new ShuffleTransport(environment, config.loopAddresses().get(loopIndex)),
+                new LogClient(environment),
+                config.experiments(),
+                config.memoryLimitBytes() / config.loopAddresses().size());
+    }
+
+    /** May be called from any thread. */
+    void execute(Consumer<DataLoop> task) {
+        services.loop().execute(() -> task.accept(this));
+    }
+
+    void start() {
+        services.transport().start();
+    }
+
+    void updateTopology(LogTopology topology) {
+        services.log().updateTopology(topology);
+    }
+
+    void prepareAttempt(Deployment deployment) {
+        List<Deployment.Member> members = deployment.members();
+        int memberIndex = IntStream.range(0, members.size())
+                .filter(index -> members.get(index).workerId().equals(workerId)
+                        && members.get(index).loopIndex() == loopIndex)
+                .findFirst()
+                .orElse(-1);
+        getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
+    }
+
+    void runOnMember(long jobId, Consumer<GroupMember> action) {
+        JobHost host = hostsByJobId.get(jobId);
+        GroupMember member = host == null ? null : host.getMember();
+        if (member != null) {
+            action.accept(member);
+        }
+    }
+
+    void abortAttempt(long jobId, boolean keepState) {
+        JobHost host = hostsByJobId.get(jobId);
+        if (host != null && keepState) {
+            host.closeMember();
+        } else if (host != null) {
+            host.close();
+            hostsByJobId.remove(jobId);
+        }
+    }
+
+    void preload(CoordinatorMessage.Preload preload, Runnable caughtUpListener) {
+        List<KeyGroupId> ids = preload.keyGroups().stream()
+                .filter(keyGroup -> keyGroup.loopIndex() == loopIndex)
+                .map(keyGroup -> new KeyGroupId(keyGroup.stageId(), keyGroup.keyGroup()))
+                .toList();
+        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, caughtUpListener);
+    }
+
+    /** Does the periodic checks, and returns the progress of each running member. */
+    List<NodeMessage.MemberProgress> checkMembers(boolean withMetrics) {
+        services.log().replaceSilentConnections();
+        enforceMemoryLimit();
+        List<NodeMessage.MemberProgress> progress = new ArrayList<>();
+        for (JobHost host : hostsByJobId.values()) {
+            GroupMember member = host.getMember();
+            if (member != null && member.isRunning()) {
+                progress.add(member.readProgress(withMetrics ? member.readMetrics(host.getMemoryBytes()) : null));
+            }
+        }
+        return progress;
+    }
+
+    private JobHost getOrCreateHost(long jobId) {
+        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services));
+    }
+
+    /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
+    private void enforceMemoryLimit() {
+        if (sumMemoryBytes() <= services.memoryLimitBytes()) {
+            return;
+        }
+        hostsByJobId.values().forEach(JobHost::dropCopies);
+        long usedBytes = sumMemoryBytes();
+        if (usedBytes > services.memoryLimitBytes()) {
+            long jobId = Collections.max(
+                            hostsByJobId.entrySet(),
+                            Comparator.comparingLong(entry -> entry.getValue().getMemoryBytes()))
+                    .getKey();
+            runOnMember(
+                    jobId,
+                    member -> member.failPermanently(
+                            "state of " + (usedBytes >> 20) + " MiB exceeds the memory limit of "
+                                    + (services.memoryLimitBytes() >> 20) + " MiB on " + workerId + " loop " + loopIndex
+                                    + "; give the workers more memory or the job more parallelism, then resume the job"));
+            abortAttempt(jobId, false);
+        }
+    }
+
+    private long sumMemoryBytes() {
+        return hostsByJobId.values().stream().mapToLong(JobHost::getMemoryBytes).sum();
+    }
+}

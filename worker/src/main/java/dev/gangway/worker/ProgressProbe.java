@@ -1,0 +1,47 @@
+package dev.gangway.worker;
+
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Asks one data loop for its members' progress, from the control loop, without ever waiting for it. */
+final class ProgressProbe {
+    private final EventLoop controlLoop;
+    private final DataLoop dataLoop;
+    private List<NodeMessage.MemberProgress> progress = List.of();
+    private boolean requested;
+    private long requestTimeNs;
+
+    ProgressProbe(EventLoop controlLoop, DataLoop dataLoop) {
+        this.controlLoop = controlLoop;
+        this.dataLoop = dataLoop;
+    }
+
+    /** Returns the last answer and asks for the next. A loop that has not answered is stalled by its own work. */
+    List<NodeMessage.MemberProgress> takeProgress(boolean withMetrics) {
+        if (requested) {
+            long stalledMs = TimeUnit.NANOSECONDS.toMillis(controlLoop.getNanoTime() - requestTimeNs);
+            return progress.stream()
+                    .map(member -> new NodeMessage.MemberProgress(
+                            member.attempt(),
+                            member.memberIndex(),
+                            member.epoch(),
+                            stalledMs,
+                            List.of(),
+                            member.restoring(),
+                            null))
+                    .toList();
+        }
+        requested = true;
+        requestTimeNs = controlLoop.getNanoTime();
+        dataLoop.execute(self -> {
+            List<NodeMessage.MemberProgress> answer = self.checkMembers(withMetrics);
+            controlLoop.execute(() -> {
+                progress = answer;
+                requested = false;
+            });
+        });
+        return progress;
+    }
+}

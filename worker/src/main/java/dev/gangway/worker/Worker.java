@@ -1,0 +1,204 @@
+package dev.gangway.worker;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.CoordinatorClient;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.task.GroupMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker process. Its control loop holds the coordinator session and passes commands to the data loops, which share
+ * nothing with it or with each other. Heartbeats come from the control loop, so a busy data loop is not taken for a dead
+ * worker; a data loop that stops answering is reported as stalled.
+ */
+public final class Worker implements CoordinatorSession.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final long IDLE_HEARTBEAT_INTERVAL_MS = 500;
+    private static final int HEARTBEATS_PER_METRICS = 10;
+
+    private final WorkerConfig config;
+    private final EventLoop loop;
+    private final CoordinatorClient session;
+    private final long incarnation;
+    private final List<DataLoop> dataLoops = new ArrayList<>();
+    private final List<ProgressProbe> probes = new ArrayList<>();
+    private final Map<Long, HeldAttempt> attemptsByJobId = new TreeMap<>();
+    private EventLoop.@Nullable Timer heartbeatTimer;
+    private long heartbeatCount;
+
+    public Worker(WorkerConfig config, Environment control, List<Environment> dataEnvironments) {
+        this.config = config;
+        loop = control.loop();
+        incarnation = loop.getRandom().nextLong();
+        for (Environment environment : dataEnvironments) {
+            DataLoop dataLoop = new DataLoop(
+                    config, dataLoops.size(), environment, report -> loop.execute(() -> sendReport(report)));
+            dataLoops.add(dataLoop);
+            probes.add(new ProgressProbe(loop, dataLoop));
+        }
+        session = new CoordinatorClient(control, config.coordinators(), this);
+    }
+
+    /** Registers only when every data loop listens. */
+    public void start() {
+        loop.execute(() -> runOnDataLoops(
+                (dataLoop, completion) -> {
+                    dataLoop.start();
+                    completion.run();
+                },
+                () -> {
+                    session.start();
+                    sendHeartbeat();
+                }));
+    }
+
+    @Override
+    public void onConnect() {
+        List<Long> attempts =
+                attemptsByJobId.values().stream().map(HeldAttempt::getAttempt).toList();
+        session.send(new NodeMessage.RegisterWorker(
+                config.nodeId(),
+                incarnation,
+                config.host(),
+                config.slotCount(),
+                config.loopAddresses(),
+                config.memoryLimitBytes(),
+                attempts));
+        attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::send));
+    }
+
+    @Override
+    public void onMessage(CoordinatorMessage message) {
+        if (message instanceof CoordinatorMessage.CloseEpoch close) {
+            findAttempt(close.attempt()).ifPresent(held -> {
+                held.settleEpochs(close.committedEpoch());
+                runOnMembers(held, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
+            });
+        } else if (message instanceof CoordinatorMessage.Topology topology) {
+            dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.updateTopology(topology.topology())));
+        } else if (message instanceof CoordinatorMessage.Prepare prepare) {
+            prepareAttempt(prepare.deployment());
+        } else if (message instanceof CoordinatorMessage.Start start) {
+            findAttempt(start.attempt()).ifPresent(held -> runOnMembers(held, GroupMember::start));
+        } else if (message instanceof CoordinatorMessage.Abort abort) {
+            findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
+        } else if (message instanceof CoordinatorMessage.Preload preload) {
+            startPreload(preload);
+        }
+    }
+
+    private void prepareAttempt(Deployment deployment) {
+        HeldAttempt held = attemptsByJobId.get(deployment.jobId());
+        if (held != null && held.getAttempt() >= deployment.attempt()) {
+            if (held.getAttempt() == deployment.attempt()) {
+                held.getUnsettledReports().stream()
+                        .filter(NodeMessage.Prepared.class::isInstance)
+                        .forEach(session::send);
+            }
+            return;
+        }
+        LOG.info(
+                "Preparing job={} attempt={} from epoch={}",
+                deployment.spec().name(),
+                deployment.attempt(),
+                deployment.base().epoch());
+        holdAttempt(deployment);
+        runOnDataLoops(
+                (dataLoop, completion) -> {
+                    dataLoop.prepareAttempt(deployment);
+                    completion.run();
+                },
+                () -> sendReport(new NodeMessage.Prepared(deployment.attempt())));
+    }
+
+    private void abortAttempt(HeldAttempt held, boolean keepState) {
+        long jobId = held.getJobId();
+        held.getUnsettledReports().clear();
+        if (!keepState) {
+            attemptsByJobId.remove(jobId);
+        }
+        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.abortAttempt(jobId, keepState)));
+    }
+
+    private void startPreload(CoordinatorMessage.Preload preload) {
+        long jobId = preload.deployment().jobId();
+        if (!attemptsByJobId.containsKey(jobId)) {
+            holdAttempt(preload.deployment());
+        }
+        runOnDataLoops(
+                (dataLoop, completion) -> dataLoop.preload(preload, completion),
+                () -> session.send(new NodeMessage.Preloaded(jobId, preload.preloadId())));
+    }
+
+    private void holdAttempt(Deployment deployment) {
+        boolean wasIdle = attemptsByJobId.isEmpty();
+        attemptsByJobId.put(deployment.jobId(), new HeldAttempt(deployment.jobId(), deployment.attempt()));
+        if (wasIdle) {
+            sendHeartbeat();
+        }
+    }
+
+    private void sendReport(NodeMessage.AttemptReport report) {
+        if (report instanceof NodeMessage.AttemptFailed failure) {
+            LOG.warn("attempt={} failed: {}", failure.attempt(), failure.reason());
+        }
+        findAttempt(report.attempt()).ifPresent(held -> {
+            held.addReport(report);
+            session.send(report);
+        });
+    }
+
+    private void sendHeartbeat() {
+        if (heartbeatTimer != null) {
+            heartbeatTimer.cancel();
+        }
+        boolean idle = attemptsByJobId.isEmpty();
+        long intervalMs = idle ? IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
+        heartbeatTimer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
+        List<NodeMessage.MemberProgress> progress = new ArrayList<>();
+        if (!idle) {
+            boolean withMetrics = ++heartbeatCount % HEARTBEATS_PER_METRICS == 0;
+            probes.forEach(probe -> progress.addAll(probe.takeProgress(withMetrics)));
+        }
+        session.send(new NodeMessage.WorkerHeartbeat(loop.getCurrentTimeMs(), progress));
+    }
+
+    private Optional<HeldAttempt> findAttempt(long attempt) {
+        for (HeldAttempt held : attemptsByJobId.values()) {
+            if (held.getAttempt() == attempt) {
+                return Optional.of(held);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void runOnMembers(HeldAttempt held, Consumer<GroupMember> action) {
+        long jobId = held.getJobId();
+        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.runOnMember(jobId, action)));
+    }
+
+    /** Runs {@code continuation} on the control loop when {@code action} has signalled completion on every data loop. */
+    private void runOnDataLoops(BiConsumer<DataLoop, Runnable> action, Runnable continuation) {
+        int[] remainingCount = {dataLoops.size()};
+        Runnable completion = () -> loop.execute(() -> {
+            if (--remainingCount[0] == 0) {
+                continuation.run();
+            }
+        });
+        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> action.accept(self, completion)));
+    }
+}

@@ -1,0 +1,132 @@
+package dev.gangway.worker.log;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Appends one member's rows and changelog batches, and tells when an epoch is durable. The batches of one epoch and shard
+ * share a request. Several epochs may be open, but each partition is written in epoch order.
+ */
+public final class EpochAppender {
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    private final LogClient log;
+    private final long attempt;
+    private final int memberIndex;
+    private final long maxUnacknowledgedBytes;
+    private final Runnable progressListener;
+    private final Map<Integer, ShardWriter> writersByShardId = new TreeMap<>();
+    private final Map<Long, Integer> unacknowledgedCountsByEpoch = new HashMap<>();
+    private long unacknowledgedBytes;
+
+    /** {@code progressListener} runs after each acknowledgement. */
+    public EpochAppender(
+            LogClient log, long attempt, int memberIndex, long maxUnacknowledgedBytes, Runnable progressListener) {
+        this.maxUnacknowledgedBytes = maxUnacknowledgedBytes;
+        this.log = log;
+        this.attempt = attempt;
+        this.memberIndex = memberIndex;
+        this.progressListener = progressListener;
+    }
+
+    /** Returns a sink that writes to {@code topicId} in the epoch that {@code currentEpoch} names at each write. */
+    public BatchSink createSink(int topicId, LongSupplier currentEpoch) {
+        if (topicId == Deployment.NO_TOPIC) {
+            return (partition, batch, offset, length) -> {};
+        }
+        TopicInfo topic = log.getTopic(topicId);
+        return (partition, batch, offset, length) -> writersByShardId
+                .computeIfAbsent(topic.findShardId(partition), ShardWriter::new)
+                .addBatch(currentEpoch.getAsLong(), topicId, partition, batch, offset, length);
+    }
+
+    /** Sends what remains of {@code epoch}, to which nothing more is written. */
+    public void flushEpoch(long epoch) {
+        writersByShardId.values().forEach(writer -> writer.sendRequest(epoch));
+    }
+
+    /** Valid after {@link #flushEpoch}. */
+    public boolean isDurable(long epoch) {
+        return !unacknowledgedCountsByEpoch.containsKey(epoch);
+    }
+
+    /** False while operators must produce no more batches. */
+    public boolean isWritable() {
+        return unacknowledgedBytes < maxUnacknowledgedBytes;
+    }
+
+    public void close() {
+        log.cancelRequests(this);
+        for (ShardWriter writer : writersByShardId.values()) {
+            writer.requestsByEpoch.values().forEach(request -> request.payload().release());
+        }
+        writersByShardId.clear();
+    }
+
+    private record OpenRequest(ByteBuf payload, IntStream.Builder topicIds, IntStream.Builder partitions) {}
+
+    private final class ShardWriter {
+        final int shardId;
+        final Map<Long, OpenRequest> requestsByEpoch = new TreeMap<>();
+        long nextSequence;
+        int previousPayloadBytes;
+
+        ShardWriter(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void addBatch(long epoch, int topicId, int partition, byte[] batch, int offset, int length) {
+            OpenRequest request = requestsByEpoch.get(epoch);
+            if (request == null) {
+                ByteBuf payload =
+                        log.getAllocator().buffer(Math.max(length, previousPayloadBytes + previousPayloadBytes / 4));
+                request = new OpenRequest(payload, IntStream.builder(), IntStream.builder());
+                requestsByEpoch.put(epoch, request);
+            }
+            request.payload().writeBytes(batch, offset, length);
+            request.topicIds().add(topicId);
+            request.partitions().add(partition);
+            if (request.payload().readableBytes() >= MAX_REQUEST_BYTES) {
+                sendRequest(epoch);
+            }
+        }
+
+        void sendRequest(long epoch) {
+            OpenRequest request = requestsByEpoch.remove(epoch);
+            if (request == null) {
+                return;
+            }
+            int byteCount = request.payload().readableBytes();
+            int[] topicIds = request.topicIds().build().toArray();
+            int[] partitions = request.partitions().build().toArray();
+            long sequence = nextSequence++;
+            previousPayloadBytes = byteCount;
+            unacknowledgedBytes += byteCount;
+            unacknowledgedCountsByEpoch.merge(epoch, 1, Integer::sum);
+            log.submit(
+                    EpochAppender.this,
+                    shardId,
+                    requestId -> new LogRequest.Append(
+                            requestId, shardId, attempt, epoch, memberIndex, sequence, topicIds, partitions),
+                    request.payload(),
+                    (response, payload) -> {
+                        // A fenced epoch never becomes durable; the coordinator ends the attempt.
+                        if (response instanceof LogResponse.Appended) {
+                            unacknowledgedBytes -= byteCount;
+                            unacknowledgedCountsByEpoch.computeIfPresent(
+                                    epoch, (key, count) -> count == 1 ? null : count - 1);
+                            progressListener.run();
+                        }
+                    });
+        }
+    }
+}

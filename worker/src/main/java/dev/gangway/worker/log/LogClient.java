@@ -1,0 +1,268 @@
+package dev.gangway.worker.log;
+
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One data loop's requests to the log. It follows shard leaders and repeats a request until it has a final answer, so a
+ * log failover is only a delay to its callers. The requests of one shard are sent, and repeated, in submission order.
+ */
+public final class LogClient {
+    private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A connection with requests in flight that is silent for this long is replaced. */
+    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final Environment environment;
+    private final Map<Integer, ShardQueue> queuesByShardId = new TreeMap<>();
+    private final Map<Address, NodeConnection> connectionsByAddress = new LinkedHashMap<>();
+    private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
+    private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
+    private long topologyVersion = -1;
+    private long nextRequestId;
+
+    /** Receives any response but a {@code RETRY} failure. The payload is valid only during the call. */
+    public interface Callback {
+        void onResponse(LogResponse response, ByteBuf payload);
+    }
+
+    public LogClient(Environment environment) {
+        this.environment = environment;
+    }
+
+    public void updateTopology(LogTopology topology) {
+        if (topology.version() <= topologyVersion) {
+            return;
+        }
+        topologyVersion = topology.version();
+        topicsById.clear();
+        topology.topics().forEach(topic -> topicsById.put(topic.id(), topic));
+        leadersByShardId.clear();
+        for (ShardInfo shard : topology.shards()) {
+            topology.nodes().stream()
+                    .filter(node -> node.id().equals(shard.leader()))
+                    .forEach(node -> leadersByShardId.put(shard.id(), node));
+        }
+        queuesByShardId.values().removeIf(queue -> queue.requests.isEmpty());
+        queuesByShardId.values().forEach(ShardQueue::followLeader);
+    }
+
+    public TopicInfo getTopic(int topicId) {
+        return Objects.requireNonNull(
+                topicsById.get(topicId), () -> "topicId=" + topicId + " is not in topologyVersion=" + topologyVersion);
+    }
+
+    public ByteBufAllocator getAllocator() {
+        return environment.network().getAllocator();
+    }
+
+    /**
+     * Takes ownership of {@code payload}.
+     *
+     * @param owner identifies the request in {@link #cancelRequests} and {@link #listAwaitedNodes}
+     * @param factory builds the request for a given request id
+     */
+    public void submit(
+            Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
+        ShardQueue queue = queuesByShardId.computeIfAbsent(shardId, ShardQueue::new);
+        Request request = new Request(owner, queue, factory, payload, callback);
+        queue.requests.add(request);
+        if (queue.retryTimer == null) {
+            queue.sendRequest(request);
+        }
+    }
+
+    /** Their callbacks will not run. A request that was already sent may still take effect. */
+    public void cancelRequests(Object owner) {
+        for (ShardQueue queue : queuesByShardId.values()) {
+            List.copyOf(queue.requests).stream()
+                    .filter(request -> request.owner.equals(owner))
+                    .forEach(Request::finish);
+        }
+    }
+
+    /** The leaders that have not answered a request of {@code owner}. */
+    public List<String> listAwaitedNodes(Object owner) {
+        return queuesByShardId.values().stream()
+                .filter(queue -> queue.requests.stream().anyMatch(request -> request.owner.equals(owner)))
+                .map(queue -> leadersByShardId.get(queue.shardId))
+                .filter(Objects::nonNull)
+                .map(LogNodeInfo::id)
+                .distinct()
+                .toList();
+    }
+
+    /** Called periodically. */
+    public void replaceSilentConnections() {
+        for (NodeConnection node : List.copyOf(connectionsByAddress.values())) {
+            if (!node.requestsById.isEmpty()
+                    && environment.loop().getNanoTime() - node.lastActivityNs > SILENCE_TIMEOUT_NS) {
+                node.connection.close();
+                node.onClose();
+            }
+        }
+    }
+
+    private static final class Request {
+        final Object owner;
+        final ShardQueue queue;
+        final LongFunction<LogRequest> factory;
+        final ByteBuf payload;
+        final Callback callback;
+
+        @Nullable
+        NodeConnection node;
+
+        long requestId;
+
+        Request(Object owner, ShardQueue queue, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
+            this.owner = owner;
+            this.queue = queue;
+            this.factory = factory;
+            this.payload = payload;
+            this.callback = callback;
+        }
+
+        /** Ignores any answer to the copy that is in flight. */
+        void detachFromNode() {
+            if (node != null) {
+                node.requestsById.remove(requestId);
+                node = null;
+            }
+        }
+
+        void finish() {
+            detachFromNode();
+            queue.requests.remove(this);
+            payload.release();
+        }
+    }
+
+    private final class ShardQueue {
+        final int shardId;
+        final ArrayDeque<Request> requests = new ArrayDeque<>();
+        EventLoop.@Nullable Timer retryTimer;
+        long backoffNs = MIN_BACKOFF_NS;
+
+        ShardQueue(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void sendRequest(Request request) {
+            LogNodeInfo leader = leadersByShardId.get(shardId);
+            if (leader == null) {
+                scheduleRetry();
+            } else {
+                connectionsByAddress
+                        .computeIfAbsent(leader.address(), NodeConnection::new)
+                        .sendRequest(request);
+            }
+        }
+
+        void scheduleRetry() {
+            if (retryTimer == null) {
+                retryTimer = environment.loop().schedule(backoffNs, this::sendDetachedRequests);
+                backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
+            }
+        }
+
+        void followLeader() {
+            LogNodeInfo leader = leadersByShardId.get(shardId);
+            for (Request request : requests) {
+                if (request.node != null && (leader == null || !request.node.address.equals(leader.address()))) {
+                    request.detachFromNode();
+                }
+            }
+            backoffNs = MIN_BACKOFF_NS;
+            sendDetachedRequests();
+        }
+
+        private void sendDetachedRequests() {
+            if (retryTimer != null) {
+                retryTimer.cancel();
+                retryTimer = null;
+            }
+            for (Request request : requests) {
+                if (request.node == null) {
+                    sendRequest(request);
+                }
+            }
+        }
+    }
+
+    private final class NodeConnection implements Connection.Listener {
+        final Address address;
+        final Map<Long, Request> requestsById = new LinkedHashMap<>();
+        final Connection connection;
+        long lastActivityNs;
+
+        NodeConnection(Address address) {
+            this.address = address;
+            connection = environment.network().connect(address, this);
+        }
+
+        void sendRequest(Request request) {
+            if (requestsById.isEmpty()) {
+                lastActivityNs = environment.loop().getNanoTime();
+            }
+            request.node = this;
+            request.requestId = nextRequestId++;
+            requestsById.put(request.requestId, request);
+            ByteBuf header = LogRequest.CODEC.encode(getAllocator(), request.factory.apply(request.requestId));
+            connection.send(
+                    request.payload.isReadable()
+                            ? getAllocator()
+                                    .compositeBuffer(2)
+                                    .addComponents(true, header, request.payload.retainedDuplicate())
+                            : header);
+        }
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            lastActivityNs = environment.loop().getNanoTime();
+            LogResponse response = LogResponse.CODEC.decode(frame);
+            Request request = requestsById.get(response.requestId());
+            if (request == null) {
+                return;
+            }
+            if (response instanceof LogResponse.Failure failure && failure.code() == LogResponse.Code.RETRY) {
+                request.detachFromNode();
+                request.queue.scheduleRetry();
+                return;
+            }
+            request.queue.backoffNs = MIN_BACKOFF_NS;
+            request.finish();
+            request.callback.onResponse(response, frame);
+        }
+
+        @Override
+        public void onClose() {
+            connectionsByAddress.remove(address);
+            for (Request request : List.copyOf(requestsById.values())) {
+                request.detachFromNode();
+                request.queue.scheduleRetry();
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.gangway.worker.state;
+
+import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.Watermarks;
+
+/**
+ * The in-memory state of one key group with its version. It outlives attempts.
+ *
+ * <p>Invariant: the state holds exactly the changelog entries with an effective time below {@code appliedThrough}. Those
+ * below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
+ */
+public abstract class KeyGroupReplica {
+    private final KeyGroupId id;
+    private long appliedThrough = Watermarks.MIN;
+    private long committedThrough = Watermarks.MIN;
+    private long releasedThrough = Watermarks.MIN;
+    private long writerAttempt;
+
+    KeyGroupReplica(KeyGroupId id) {
+        this.id = id;
+    }
+
+    public abstract KeyGroupState getState();
+
+    /** Drops the effects of everything at or after {@code watermark}; output resumes after {@code position}. */
+    abstract void undoState(long watermark, long position);
+
+    /** Brings a replica that writes no rows up to date with what it has applied. */
+    abstract void followAppliedBatches();
+
+    public KeyGroupId getId() {
+        return id;
+    }
+
+    public long getAppliedThrough() {
+        return appliedThrough;
+    }
+
+    /** Ignores a batch that the state already holds. */
+    public void applyBatch(byte[] batch, int length, long timestamp) {
+        if (timestamp > appliedThrough) {
+            getState().applyChangelog(batch, 0, length);
+            appliedThrough = timestamp;
+        }
+    }
+
+    /** Records that the state holds every entry below {@code watermark}. */
+    public void markApplied(long watermark) {
+        appliedThrough = Math.max(appliedThrough, watermark);
+    }
+
+    /**
+     * Records a commit, and frees the memory behind it.
+     *
+     * @param position up to which the key group's output is committed; at most {@code watermark}
+     */
+    public void markCommitted(long watermark, long position) {
+        committedThrough = Math.min(appliedThrough, watermark);
+        releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
+        getState().release(releasedThrough);
+    }
+
+    /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
+    void startAt(long position, long attempt) {
+        resetVersion(Math.max(Watermarks.MIN, position - getState().getHistoryMs()), position, attempt);
+    }
+
+    boolean isCommitted() {
+        return committedThrough == appliedThrough;
+    }
+
+    /**
+     * Undoes what {@code base} has not committed, for use by {@code attempt}. Only the attempt that committed {@code base}
+     * wrote what it commits; the state of any other attempt returns to the last commit that this replica saw.
+     *
+     * @return false if the replica is too old, or has freed too much, to continue from {@code position}
+     */
+    boolean undoTo(Deployment.CommittedEpoch base, long position, long attempt) {
+        long watermark =
+                Math.min(base.watermark(), writerAttempt == base.attempt() ? appliedThrough : committedThrough);
+        if (Math.min(watermark, position) < releasedThrough
+                || watermark < position - getState().getHistoryMs()) {
+            return false;
+        }
+        resetVersion(watermark, position, attempt);
+        return true;
+    }
+
+    private void resetVersion(long watermark, long position, long attempt) {
+        undoState(watermark, position);
+        appliedThrough = watermark;
+        committedThrough = watermark;
+        writerAttempt = attempt;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.gangway.worker.state;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+
+/** The window counts of one key group. */
+public final class WindowReplica extends KeyGroupReplica {
+    private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
+        throw new IllegalStateException("preloaded keyGroup=" + partition + " wrote rows");
+    };
+
+    private final JobSpec.Window window;
+    private final WindowKeyGroup state;
+
+    WindowReplica(KeyGroupId id, JobSpec spec, long historyStart) {
+        super(id);
+        window = spec.windows().stream()
+                .filter(candidate -> candidate.stageId() == id.stageId())
+                .findFirst()
+                .orElseThrow();
+        state = new WindowKeyGroup(spec, window, id.keyGroup(), historyStart);
+    }
+
+    public JobSpec.Window getWindow() {
+        return window;
+    }
+
+    @Override
+    public WindowKeyGroup getState() {
+        return state;
+    }
+
+    @Override
+    void undoState(long watermark, long position) {
+        state.rewind(Math.min(watermark, position));
+        state.undo(watermark);
+        state.skipThrough(position);
+    }
+
+    @Override
+    void followAppliedBatches() {
+        long watermark = getAppliedThrough();
+        state.skipThrough(watermark);
+        state.emit(watermark, Integer.MAX_VALUE, NO_ROWS);
+        markCommitted(watermark, watermark);
+    }
+}

@@ -1,0 +1,44 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.shuffle.Grid;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Switches that make the engine worse on purpose, to measure what a mechanism gains. They are system properties, must be
+ * equal on all workers, change no row, and are for benchmarks only.
+ *
+ * @param combineCounts {@code gangway.combineCounts=false} sends a hot key's events one by one (journal/hot-keys.md)
+ * @param gridColumnCount {@code gangway.gridColumnCount} overrides the routing; 0 lets the engine choose, and a value of
+ *     at least the group's size is a mesh (journal/shuffle-routing.md)
+ * @param slowKeyGroup {@code gangway.slowKeyGroup=STAGE_ID:KEY_GROUP:WORK_PER_SECOND} (journal/hot-keys.md)
+ */
+public record Experiments(
+        boolean combineCounts,
+        int gridColumnCount,
+        @Nullable SlowKeyGroup slowKeyGroup) {
+    public static final Experiments NONE = new Experiments(true, 0, null);
+
+    /** Limits one window key group to {@code workPerSecond} entries or rows. */
+    public record SlowKeyGroup(int stageId, int keyGroup, long workPerSecond) {}
+
+    public static Experiments parse(Properties properties) {
+        SlowKeyGroup slowKeyGroup = null;
+        String text = properties.getProperty("gangway.slowKeyGroup");
+        if (text != null) {
+            String[] fields = text.split(":", 3);
+            slowKeyGroup = new SlowKeyGroup(
+                    Integer.parseInt(fields[0]), Integer.parseInt(fields[1]), Long.parseLong(fields[2]));
+        }
+        return new Experiments(
+                Boolean.parseBoolean(properties.getProperty("gangway.combineCounts", "true")),
+                Integer.parseInt(properties.getProperty("gangway.gridColumnCount", "0")),
+                slowKeyGroup);
+    }
+
+    Grid chooseGrid(int memberCount) {
+        return gridColumnCount == 0
+                ? Grid.choose(memberCount)
+                : new Grid(memberCount, Math.min(gridColumnCount, memberCount));
+    }
+}

@@ -1,0 +1,305 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.Address;
+import dev.gangway.shuffle.Shuffle;
+import dev.gangway.shuffle.ShuffleConfig;
+import dev.gangway.worker.log.EpochAppender;
+import dev.gangway.worker.state.ChangelogFetcher;
+import dev.gangway.worker.state.KeyGroupReplica;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of one attempt on one data loop. Transitions: PREPARED to RUNNING, and either to CLOSED.
+ *
+ * <p>An epoch passes through the member in four steps, and several epochs overlap:
+ *
+ * <ol>
+ *   <li>The source sends its barrier into round 0.
+ *   <li>Round 0 completes, which fixes the job's watermark. Deduplication releases the records below it, and sends the
+ *       barrier into round 1.
+ *   <li>Round 1 completes. The windows append their input and write their rows.
+ *   <li>The log has synced all of it, and the member reports the epoch to the coordinator.
+ * </ol>
+ *
+ * A job without deduplication, or without windows, has no round 1.
+ */
+public final class GroupMember implements TaskContext, Shuffle.Receiver {
+    /** How long tasks run before the loop polls its sockets and the other jobs. */
+    private static final long POLL_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private enum State {
+        PREPARED,
+        RUNNING,
+        CLOSED
+    }
+
+    private final LoopServices services;
+    private final Deployment deployment;
+    private final int memberIndex;
+    private final Consumer<NodeMessage.AttemptReport> reports;
+    private final boolean hasSecondRound;
+    private final Shuffle shuffle;
+    private final EpochAppender appender;
+    private final ChangelogFetcher changelog;
+    private final EpochLedger ledger;
+    private final SourceTask source;
+    private final DeduplicateTask deduplicate;
+    private final WindowTask windows;
+    private final MemberMeter meter;
+    private State state = State.PREPARED;
+    private boolean pollScheduled;
+    private long lastProgressNs;
+
+    /** {@code reports} receives the messages for the coordinator. */
+    public GroupMember(
+            LoopServices services,
+            Deployment deployment,
+            int memberIndex,
+            List<KeyGroupReplica> replicas,
+            Consumer<NodeMessage.AttemptReport> reports) {
+        this.services = services;
+        this.deployment = deployment;
+        this.memberIndex = memberIndex;
+        this.reports = reports;
+        hasSecondRound = deployment.spec().deduplicate() != null
+                && !deployment.spec().windows().isEmpty();
+        List<Address> addresses =
+                deployment.members().stream().map(Deployment.Member::address).toList();
+        MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size());
+        ShuffleConfig shuffleConfig = new ShuffleConfig(
+                deployment.attempt(),
+                memberIndex,
+                addresses,
+                services.experiments().chooseGrid(addresses.size()),
+                hasSecondRound ? 2 : 1,
+                deployment.base().epoch(),
+                budget.computeShuffleBytes());
+        shuffle = new Shuffle(services.transport(), shuffleConfig, this);
+        appender = new EpochAppender(
+                services.log(), deployment.attempt(), memberIndex, budget.computeAppendBytes(), this::schedulePoll);
+        changelog = new ChangelogFetcher(services.log(), deployment);
+        ledger = new EpochLedger(deployment, memberIndex);
+        source = new SourceTask(this, budget.computeEpochBytes());
+        deduplicate = new DeduplicateTask(this, changelog, replicas);
+        windows = new WindowTask(this, changelog, replicas);
+        meter = new MemberMeter(memberIndex, source, deduplicate, windows);
+    }
+
+    public void start() {
+        if (state == State.PREPARED) {
+            state = State.RUNNING;
+            deduplicate.start();
+            source.start();
+            schedulePoll();
+        }
+    }
+
+    public void closeEpoch(long epoch, long committedEpoch) {
+        if (state != State.RUNNING) {
+            return;
+        }
+        if (source.getClosedEpoch() == ledger.getReportedEpoch()) {
+            lastProgressNs = services.loop().getNanoTime();
+        }
+        source.closeEpoch(epoch);
+        NodeMessage.EpochPrepared committed = ledger.commitEpoch(committedEpoch);
+        if (committed != null) {
+            deduplicate.markCommitted(committed.watermark());
+            windows.markCommitted(new Barrier(committed.epoch(), committed.watermark()), committed.emitPositions());
+        }
+    }
+
+    /** Stops all tasks. The replicas keep their uncommitted changes until the next attempt undoes them. */
+    public void close() {
+        if (state != State.CLOSED) {
+            state = State.CLOSED;
+            shuffle.close();
+            appender.close();
+            changelog.close();
+            source.close();
+        }
+    }
+
+    public boolean isRunning() {
+        return state == State.RUNNING;
+    }
+
+    /** The memory of this attempt alone, without the replicas. */
+    public long getMemoryBytes() {
+        return windows.getFeeds().stream().mapToLong(WindowFeed::getMemoryBytes).sum();
+    }
+
+    public MemberMetrics readMetrics(long stateBytes) {
+        return meter.readMetrics(stateBytes);
+    }
+
+    public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
+        long epoch = ledger.getReportedEpoch() + 1;
+        boolean epochClosed = source.getClosedEpoch() >= epoch;
+        long stalledMs =
+                epochClosed ? TimeUnit.NANOSECONDS.toMillis(services.loop().getNanoTime() - lastProgressNs) : 0;
+        return new NodeMessage.MemberProgress(
+                deployment.attempt(),
+                memberIndex,
+                epoch,
+                stalledMs,
+                epochClosed ? listAwaitedNodes(epoch) : List.of(),
+                deduplicate.isRestoring(),
+                metrics);
+    }
+
+    @Override
+    public void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+        switch (stageId) {
+            case JobSpec.DEDUPLICATE_STAGE_ID -> deduplicate.acceptEvent(keyGroup, record, offset, length);
+            case RecordRouter.EXCEPTIONS_STAGE_ID -> deduplicate.acceptException(keyGroup, record, offset, length);
+            default -> windows.accept(stageId, keyGroup, record, offset, length);
+        }
+    }
+
+    @Override
+    public void onBarrier(int round, long epoch, long watermark) {
+        Barrier barrier = new Barrier(epoch, watermark);
+        if (round == SourceTask.ROUND) {
+            ledger.closeEpoch(source.takeCheckpoints(barrier));
+            deduplicate.addBarrier(barrier);
+        } else {
+            windows.addBarrier(barrier);
+        }
+        schedulePoll();
+    }
+
+    @Override
+    public void onCredit() {
+        schedulePoll();
+    }
+
+    @Override
+    public void onPeerFailure(int peerIndex) {
+        String peer = deployment.members().get(peerIndex).workerId();
+        failAttempt(new NodeMessage.AttemptFailed(
+                deployment.attempt(), "the connection to " + peer + " closed", peer, false));
+    }
+
+    @Override
+    public void failPermanently(String reason) {
+        failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true));
+    }
+
+    @Override
+    public Deployment getDeployment() {
+        return deployment;
+    }
+
+    @Override
+    public int getMemberIndex() {
+        return memberIndex;
+    }
+
+    @Override
+    public LoopServices getServices() {
+        return services;
+    }
+
+    @Override
+    public Shuffle getShuffle() {
+        return shuffle;
+    }
+
+    @Override
+    public EpochAppender getAppender() {
+        return appender;
+    }
+
+    @Override
+    public RecordRouter createRouter(int round) {
+        int[][] ownersByStageId = new int[RecordRouter.EXCEPTIONS_STAGE_ID + 1][];
+        deployment.stages().forEach(stage -> ownersByStageId[stage.stageId()] = stage.keyGroupOwners());
+        ownersByStageId[RecordRouter.EXCEPTIONS_STAGE_ID] =
+                deployment.stages().get(0).keyGroupOwners();
+        return (stageId, keyGroup, record, offset, length) ->
+                shuffle.send(round, ownersByStageId[stageId][keyGroup], stageId, keyGroup, record, offset, length);
+    }
+
+    @Override
+    public void schedulePoll() {
+        lastProgressNs = services.loop().getNanoTime();
+        if (!pollScheduled) {
+            pollScheduled = true;
+            services.loop().schedule(0, this::pollTasks);
+        }
+    }
+
+    private void pollTasks() {
+        pollScheduled = false;
+        if (state != State.RUNNING) {
+            return;
+        }
+        ledger.reportEpochs(appender, reports);
+        source.poll();
+        long startNs = services.loop().getNanoTime();
+        long elapsedNs = 0;
+        while (elapsedNs < POLL_BUDGET_NS && runSlice()) {
+            elapsedNs = services.loop().getNanoTime() - startNs;
+        }
+        meter.addBusyTime(elapsedNs);
+        if (elapsedNs >= POLL_BUDGET_NS) {
+            schedulePoll();
+        }
+    }
+
+    /** The oldest epoch comes first, and lagging key groups get the time that remains. Returns false when idle. */
+    private boolean runSlice() {
+        if (windows.isReady()) {
+            Barrier barrier = windows.runSlice();
+            if (barrier != null) {
+                appender.flushEpoch(barrier.epoch());
+                ledger.finishEpoch(barrier, windows.takeEmitPositions(barrier.watermark()));
+                ledger.reportEpochs(appender, reports);
+            }
+            return true;
+        }
+        if (deduplicate.isReady(hasSecondRound)) {
+            Barrier barrier = deduplicate.runSlice();
+            if (barrier != null && hasSecondRound) {
+                shuffle.sendBarrier(DeduplicateTask.ROUND, barrier.epoch(), barrier.watermark());
+            } else if (barrier != null) {
+                windows.addBarrier(barrier);
+            }
+            return true;
+        }
+        return windows.runBackgroundSlice();
+    }
+
+    private List<String> listAwaitedNodes(long epoch) {
+        if (ledger.isWaitingForLog() || !appender.isWritable()) {
+            return services.log().listAwaitedNodes(appender);
+        }
+        if (source.getSentEpoch() < epoch) {
+            return services.log().listAwaitedNodes(source);
+        }
+        if (deduplicate.isRestoring()) {
+            return services.log().listAwaitedNodes(changelog);
+        }
+        return Arrays.stream(shuffle.listAwaitedMembers(epoch))
+                .mapToObj(member -> deployment.members().get(member).workerId())
+                .distinct()
+                .toList();
+    }
+
+    private void failAttempt(NodeMessage.AttemptFailed failure) {
+        if (state != State.CLOSED) {
+            close();
+            reports.accept(failure);
+        }
+    }
+}

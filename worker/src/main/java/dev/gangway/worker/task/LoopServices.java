@@ -1,0 +1,9 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.shuffle.ShuffleTransport;
+import dev.gangway.worker.log.LogClient;
+
+/** What one data loop provides to the members of all jobs. */
+public record LoopServices(
+        EventLoop loop, ShuffleTransport transport, LogClient log, Experiments experiments, long memoryLimitBytes) {}

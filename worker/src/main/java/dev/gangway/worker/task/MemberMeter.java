@@ -1,0 +1,80 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.deduplicate.DeduplicateOperator;
+import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reads the metrics of one member's tasks. */
+final class MemberMeter {
+    private final int memberIndex;
+    private final SourceTask source;
+    private final DeduplicateTask deduplicate;
+    private final WindowTask windows;
+
+    /** Window state outlives attempts, and so do its counters. */
+    private final Map<Integer, Long> initialRowCounts;
+
+    private long busyNs;
+
+    MemberMeter(int memberIndex, SourceTask source, DeduplicateTask deduplicate, WindowTask windows) {
+        this.memberIndex = memberIndex;
+        this.source = source;
+        this.deduplicate = deduplicate;
+        this.windows = windows;
+        initialRowCounts = sumWindowRowCounts();
+    }
+
+    void addBusyTime(long durationNs) {
+        busyNs += durationNs;
+    }
+
+    MemberMetrics readMetrics(long stateBytes) {
+        Map<Integer, Long> rowCounts = sumWindowRowCounts();
+        initialRowCounts.forEach((stageId, count) -> rowCounts.merge(stageId, -count, Long::sum));
+        DeduplicateOperator deduplicator = deduplicate.getOperator();
+        if (deduplicator != null) {
+            rowCounts.put(JobSpec.DEDUPLICATE_STAGE_ID, deduplicator.getUniqueCount());
+        }
+        InputPartition slowest = source.getPartitions().stream()
+                .min(Comparator.comparingLong(partition -> partition.getReader().getWatermark()))
+                .orElse(null);
+        SourceOperator classes = source.getOperator();
+        return new MemberMetrics(
+                memberIndex,
+                classes.getOnTimeCount(),
+                classes.getLateCount(),
+                classes.getExpiredCount(),
+                classes.getFutureCount(),
+                classes.getMalformedCount(),
+                deduplicator == null ? 0 : deduplicator.getDuplicateCount(),
+                rowCounts,
+                source.getPartitions().stream()
+                        .mapToLong(InputPartition::getLag)
+                        .sum(),
+                slowest == null ? -1 : slowest.getIndex(),
+                slowest == null ? Watermarks.MAX : slowest.getReader().getWatermark(),
+                slowest == null ? -1 : slowest.getReader().getHoldingProducerId(),
+                deduplicate.listReplicas().stream()
+                        .mapToLong(replica -> replica.getState().getIdCount())
+                        .sum(),
+                stateBytes,
+                source.getBackpressureNs(),
+                busyNs);
+    }
+
+    private Map<Integer, Long> sumWindowRowCounts() {
+        Map<Integer, Long> rowCounts = new TreeMap<>();
+        for (WindowFeed feed : windows.getFeeds()) {
+            rowCounts.merge(
+                    feed.getReplica().getId().stageId(),
+                    feed.getReplica().getState().getRowCount(),
+                    Long::sum);
+        }
+        return rowCounts;
+    }
+}

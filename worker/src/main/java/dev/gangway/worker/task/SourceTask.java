@@ -1,0 +1,266 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.deduplicate.EventRouter;
+import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.log.LogClient;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a member's input partitions and pushes their records into shuffle round 0.
+ *
+ * <p>When the coordinator closes an epoch, the task fetches once from each shard and then sends the barrier, so the
+ * barrier carries the freshest watermark for one request per epoch. It fetches in between only to drain a backlog, or if
+ * no epoch is closed for a while.
+ */
+final class SourceTask {
+    static final int ROUND = 0;
+
+    private static final long MAX_FETCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A restart replays at most this many epochs more, and a commit record is this many times smaller. */
+    private static final int CHECKPOINT_INTERVAL_EPOCHS = 8;
+
+    private final TaskContext context;
+    private final Deployment deployment;
+    private final LogClient log;
+    private final EventRouter router;
+    private final SourceOperator operator;
+    private final List<InputPartition> partitions = new ArrayList<>();
+    private final List<ShardFetcher> fetchers = new ArrayList<>();
+    private final SourcePacer pacer;
+    private EventLoop.@Nullable Timer fetchTimer;
+    private long closedEpoch;
+    private Barrier sentBarrier;
+    private long jobWatermark;
+    private long backpressureStartNs;
+    private long backpressureNs;
+    private boolean backpressured;
+
+    SourceTask(TaskContext context, long epochBytes) {
+        this.context = context;
+        deployment = context.getDeployment();
+        log = context.getServices().log();
+        router = new EventRouter(deployment.spec(), context.createRouter(ROUND));
+        operator = new SourceOperator(deployment.spec(), router);
+        pacer = new SourcePacer(partitions, epochBytes);
+        closedEpoch = deployment.base().epoch();
+        jobWatermark = deployment.base().watermark();
+        sentBarrier = new Barrier(closedEpoch, jobWatermark);
+    }
+
+    void start() {
+        TopicInfo topic = log.getTopic(deployment.inputTopicId());
+        Map<Integer, List<Integer>> indexesByShardId = new TreeMap<>();
+        for (int index = 0; index < deployment.partitionOwners().length; index++) {
+            if (deployment.partitionOwners()[index] == context.getMemberIndex()) {
+                indexesByShardId
+                        .computeIfAbsent(topic.findShardId(index), shardId -> new ArrayList<>())
+                        .add(index);
+            }
+        }
+        indexesByShardId.forEach((shardId, indexes) -> {
+            ShardFetcher fetcher = new ShardFetcher(shardId);
+            fetchers.add(fetcher);
+            fetcher.openPartitions(indexes);
+        });
+        fetchAllShards();
+    }
+
+    void closeEpoch(long epoch) {
+        if (epoch > closedEpoch) {
+            closedEpoch = epoch;
+            fetchAllShards();
+            fetchers.forEach(fetcher -> fetcher.awaitedByBarrier = fetcher.fetching);
+            sendBarriers();
+        }
+    }
+
+    /** Notes the job's watermark in an epoch, and returns the checkpoints that the epoch commits. */
+    List<SourceCheckpoint> takeCheckpoints(Barrier barrier) {
+        jobWatermark = barrier.watermark();
+        boolean firstEpoch = barrier.epoch() == deployment.base().epoch() + 1;
+        List<SourceCheckpoint> checkpoints = new ArrayList<>();
+        for (InputPartition partition : partitions) {
+            if (firstEpoch || (barrier.epoch() + partition.getIndex()) % CHECKPOINT_INTERVAL_EPOCHS == 0) {
+                checkpoints.add(partition.getReader().takeCheckpoint(jobWatermark));
+            }
+        }
+        return checkpoints;
+    }
+
+    /** Resumes a backlog that credits or the pacer had stopped. */
+    void poll() {
+        fetchers.forEach(ShardFetcher::fetchBacklog);
+    }
+
+    long getClosedEpoch() {
+        return closedEpoch;
+    }
+
+    long getSentEpoch() {
+        return sentBarrier.epoch();
+    }
+
+    SourceOperator getOperator() {
+        return operator;
+    }
+
+    List<InputPartition> getPartitions() {
+        return partitions;
+    }
+
+    long getBackpressureNs() {
+        return backpressureNs;
+    }
+
+    void close() {
+        log.cancelRequests(this);
+        if (fetchTimer != null) {
+            fetchTimer.cancel();
+        }
+    }
+
+    private void fetchAllShards() {
+        if (fetchTimer != null) {
+            fetchTimer.cancel();
+        }
+        fetchTimer = context.getServices().loop().schedule(MAX_FETCH_INTERVAL_NS, this::fetchAllShards);
+        fetchers.forEach(ShardFetcher::fetch);
+    }
+
+    private void sendBarriers() {
+        if (sentBarrier.epoch() == closedEpoch || fetchers.stream().anyMatch(fetcher -> fetcher.awaitedByBarrier)) {
+            return;
+        }
+        router.flush();
+        while (sentBarrier.epoch() < closedEpoch) {
+            sentBarrier = new Barrier(
+                    sentBarrier.epoch() + 1,
+                    Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(jobWatermark)));
+            context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
+        }
+    }
+
+    private boolean checkBackpressure() {
+        long nowNs = context.getServices().loop().getNanoTime();
+        if (backpressured) {
+            backpressureNs += nowNs - backpressureStartNs;
+        }
+        backpressureStartNs = nowNs;
+        backpressured = !context.getShuffle().isWritable(ROUND);
+        return backpressured;
+    }
+
+    /** The partitions of one input shard, with at most one request in flight. */
+    private final class ShardFetcher {
+        final int shardId;
+        final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
+        boolean fetching;
+        boolean awaitedByBarrier;
+        boolean hasBacklog;
+
+        ShardFetcher(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void openPartitions(List<Integer> indexes) {
+            if (deployment.base().epoch() > 0) {
+                for (SourceCheckpoint checkpoint : deployment.base().checkpoints()) {
+                    if (indexes.contains(checkpoint.partition())) {
+                        addPartition(new InputPartition(
+                                checkpoint.partition(), operator.restoreReader(checkpoint, jobWatermark)));
+                    }
+                }
+                if (partitionsByIndex.size() != indexes.size()) {
+                    throw new IllegalStateException("epoch=" + deployment.base().epoch()
+                            + " lacks a checkpoint for one of partitions=" + indexes);
+                }
+                return;
+            }
+            int[] indexArray = indexes.stream().mapToInt(Integer::intValue).toArray();
+            long startFromMs = deployment.spec().source().startFromMs();
+            submitRequest(
+                    requestId -> new LogRequest.ResolveOffsets(
+                            requestId,
+                            shardId,
+                            deployment.inputTopicId(),
+                            deployment.topologyVersion(),
+                            indexArray,
+                            startFromMs),
+                    (response, payload) -> {
+                        LogResponse.Offsets offsets = (LogResponse.Offsets) response;
+                        for (int i = 0; i < indexArray.length; i++) {
+                            addPartition(new InputPartition(
+                                    indexArray[i],
+                                    operator.startReader(
+                                            indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i])));
+                        }
+                    });
+        }
+
+        void fetchBacklog() {
+            if (hasBacklog) {
+                fetch();
+            }
+        }
+
+        void fetch() {
+            if (fetching || checkBackpressure()) {
+                return;
+            }
+            List<LogRequest.InputPosition> positions =
+                    pacer.planFetch(List.copyOf(partitionsByIndex.values()), jobWatermark);
+            if (!positions.isEmpty()) {
+                submitRequest(
+                        requestId -> new LogRequest.FetchInput(
+                                requestId, shardId, deployment.inputTopicId(), deployment.topologyVersion(), positions),
+                        this::readInput);
+            }
+        }
+
+        private void addPartition(InputPartition partition) {
+            partitionsByIndex.put(partition.getIndex(), partition);
+            partitions.add(partition);
+        }
+
+        private void readInput(LogResponse response, ByteBuf payload) {
+            hasBacklog = false;
+            for (LogResponse.InputPartition fetched : ((LogResponse.Input) response).partitions()) {
+                InputPartition partition = Objects.requireNonNull(partitionsByIndex.get(fetched.partition()));
+                partition.read(fetched, payload.readSlice(fetched.byteCount()));
+                hasBacklog |= partition.getLag() > 0;
+            }
+        }
+
+        private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
+            fetching = true;
+            log.submit(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
+                if (response instanceof LogResponse.Failure failure) {
+                    context.failPermanently("the log no longer has input of topic="
+                            + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
+                    return;
+                }
+                callback.onResponse(response, payload);
+                fetching = false;
+                awaitedByBarrier = false;
+                sendBarriers();
+                fetchBacklog();
+            });
+        }
+    }
+}

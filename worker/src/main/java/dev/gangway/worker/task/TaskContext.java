@@ -1,0 +1,34 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.shuffle.Shuffle;
+import dev.gangway.worker.log.EpochAppender;
+import dev.gangway.worker.state.KeyGroupId;
+
+/** What the tasks of one member need from it. */
+interface TaskContext {
+    Deployment getDeployment();
+
+    int getMemberIndex();
+
+    LoopServices getServices();
+
+    Shuffle getShuffle();
+
+    EpochAppender getAppender();
+
+    /** Returns a router that pushes records to their key groups' owners in {@code round}. */
+    RecordRouter createRouter(int round);
+
+    /** Reports progress, and has the tasks polled soon. */
+    void schedulePoll();
+
+    /** Ends the attempt because a restart could not succeed either. */
+    void failPermanently(String reason);
+
+    default void failForDeletedChangelog(KeyGroupId id) {
+        failPermanently("the log has deleted changelog batches of stageId=" + id.stageId() + " keyGroup="
+                + id.keyGroup() + " that the job needs");
+    }
+}

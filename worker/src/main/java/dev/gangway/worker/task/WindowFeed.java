@@ -1,0 +1,150 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.window.WindowInput;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.worker.state.ChangelogFetcher;
+import dev.gangway.worker.state.WindowReplica;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+
+/**
+ * Carries one window key group's input to its state, by way of the changelog.
+ *
+ * <p>An epoch only needs the input to be appended. The state applies each batch at once if it keeps up. If it is slow or
+ * still restoring, batches wait in a bounded queue, and those that overflow are read back from the log once committed. So
+ * a lagging key group takes bounded memory and delays no other.
+ */
+final class WindowFeed {
+    private static final int MAX_BUFFERED_BYTES = 1 << 20;
+
+    private final TaskContext context;
+    private final ChangelogFetcher changelog;
+    private final WindowReplica replica;
+    private final WindowInput input;
+    private final BatchSink changelogBatches;
+    private final BatchSink rows;
+
+    /** Every batch with a timestamp in ({@code queueStart}, {@code inputWatermark}]. */
+    private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
+
+    private long queueStart;
+    private long queuedBytes;
+    private long inputWatermark;
+    private Barrier committed;
+    private long committedPosition;
+    private boolean fetching;
+
+    /** The watermark for which the state last wrote all rows. */
+    private long finishedWatermark = Long.MIN_VALUE;
+
+    WindowFeed(TaskContext context, ChangelogFetcher changelog, WindowReplica replica, LongSupplier currentEpoch) {
+        this.context = context;
+        this.changelog = changelog;
+        this.replica = replica;
+        input = new WindowInput(replica.getWindow(), replica.getId().keyGroup());
+        Deployment.Stage stage =
+                context.getDeployment().findStage(replica.getId().stageId());
+        BatchSink logSink = context.getAppender().createSink(stage.changelogTopicId(), currentEpoch);
+        changelogBatches = (partition, batch, offset, length) -> {
+            logSink.write(partition, batch, offset, length);
+            queue.add(Arrays.copyOfRange(batch, offset, offset + length));
+            queuedBytes += length;
+        };
+        rows = context.getAppender().createSink(stage.outputTopicId(), currentEpoch);
+        Deployment.CommittedEpoch base = context.getDeployment().base();
+        committed = new Barrier(base.epoch(), base.watermark());
+        committedPosition = replica.getState().getEmittedThrough();
+        queueStart = base.watermark();
+        inputWatermark = base.watermark();
+    }
+
+    WindowReplica getReplica() {
+        return replica;
+    }
+
+    void accept(byte[] record, int offset, int length) {
+        input.accept(record, offset, length);
+    }
+
+    /** Appends the records below {@code watermark} to the changelog. */
+    void appendInput(long watermark) {
+        input.advance(watermark, changelogBatches);
+        inputWatermark = watermark;
+    }
+
+    /** Whether {@link #emitRows} could do anything now. */
+    boolean hasWork() {
+        return finishedWatermark < replica.getAppliedThrough()
+                || (!fetching && replica.getAppliedThrough() < inputWatermark);
+    }
+
+    void emitRows(int maxWork) {
+        applyBatches();
+        if (replica.getState().emit(replica.getAppliedThrough(), maxWork, rows)) {
+            finishedWatermark = replica.getAppliedThrough();
+        }
+    }
+
+    boolean isRestoring() {
+        return replica.getAppliedThrough() < queueStart;
+    }
+
+    long getMemoryBytes() {
+        return input.getMemoryBytes() + queuedBytes;
+    }
+
+    void markCommitted(Barrier barrier, long position) {
+        committed = barrier;
+        committedPosition = position;
+        replica.markCommitted(barrier.watermark(), position);
+        while (queuedBytes > MAX_BUFFERED_BYTES && getTimestamp(queue.element()) <= barrier.watermark()) {
+            queueStart = getTimestamp(removeBatch());
+        }
+    }
+
+    private void applyBatches() {
+        // Entries that a finished state still counts as pending wait for the watermark, so they must not stop the feed.
+        while (!fetching
+                && (finishedWatermark == replica.getAppliedThrough()
+                        || replica.getState().getPendingBytes() < MAX_BUFFERED_BYTES)) {
+            if (isRestoring()) {
+                fetchBatches();
+            } else if (queue.isEmpty()) {
+                replica.markApplied(inputWatermark);
+                return;
+            } else {
+                byte[] batch = removeBatch();
+                replica.applyBatch(batch, batch.length, getTimestamp(batch));
+            }
+        }
+    }
+
+    private void fetchBatches() {
+        fetching = true;
+        long watermark = committed.watermark();
+        changelog.fetchBatches(replica, committed.epoch(), watermark, result -> {
+            fetching = false;
+            if (result == ChangelogFetcher.Result.COMPLETE) {
+                replica.markApplied(watermark);
+            } else if (result == ChangelogFetcher.Result.DELETED) {
+                context.failForDeletedChangelog(replica.getId());
+            }
+            replica.markCommitted(committed.watermark(), committedPosition);
+            context.schedulePoll();
+        });
+    }
+
+    private byte[] removeBatch() {
+        byte[] batch = queue.remove();
+        queuedBytes -= batch.length;
+        return batch;
+    }
+
+    private static long getTimestamp(byte[] batch) {
+        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
+    }
+}
