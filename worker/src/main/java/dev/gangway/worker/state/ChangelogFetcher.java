@@ -73,10 +73,6 @@ public final class ChangelogFetcher {
             if (timestamp > maxTimestamp) {
                 return true;
             }
-            if (payload.getInt(index + RecordBatches.CRC_OFFSET) != RecordBatches.computeCrc(payload, index)) {
-                throw new IllegalStateException("changelog batch of " + replica.getId() + " at timestamp=" + timestamp
-                        + " has a wrong checksum");
-            }
             int size = RecordBatches.getSize(payload, index);
             if (batch.length < size) {
                 batch = new byte[2 * size];

@@ -38,8 +38,8 @@ final class WindowFeed {
     private long committedPosition;
     private boolean fetching;
 
-    /** The watermark for which the state last wrote all rows. */
-    private long finishedWatermark = Long.MIN_VALUE;
+    /** The state has no row to write up to this watermark. */
+    private long finishedWatermark;
 
     WindowFeed(TaskContext context, ChangelogFetcher changelog, WindowReplica replica, LongSupplier currentEpoch) {
         this.context = context;
@@ -58,6 +58,7 @@ final class WindowFeed {
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committed = new Barrier(base.epoch(), base.watermark());
         committedPosition = replica.getState().getEmittedThrough();
+        finishedWatermark = Math.min(committedPosition, replica.getAppliedThrough());
         queueStart = base.watermark();
         inputWatermark = base.watermark();
     }
@@ -84,8 +85,10 @@ final class WindowFeed {
 
     void emitRows(int maxWork) {
         applyBatches();
-        if (replica.getState().emit(replica.getAppliedThrough(), maxWork, rows)) {
-            finishedWatermark = replica.getAppliedThrough();
+        long watermark = replica.getAppliedThrough();
+        // The first batch of a restore may begin below the start position, so the state must not advance before it.
+        if (finishedWatermark < watermark && replica.getState().emit(watermark, maxWork, rows)) {
+            finishedWatermark = watermark;
         }
     }
 
