@@ -5,12 +5,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The duration syntax of job files: a whole number and one of the units ms, s, m (or min), h and d. */
-final class Durations {
+public final class Durations {
     private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,11}) ?(ms|s|min|m|h|d)");
 
     private Durations() {}
 
-    static OptionalLong parseMillis(String text) {
+    public static OptionalLong parseMillis(String text) {
         Matcher matcher = SYNTAX.matcher(text.equals("0") ? "0ms" : text);
         if (!matcher.matches()) {
             return OptionalLong.empty();

@@ -1,0 +1,89 @@
+package dev.gangway.cli.cluster;
+
+import static dev.gangway.cli.command.Help.EXAMPLE;
+
+import dev.gangway.cli.command.DataLossOption;
+import dev.gangway.cli.command.Output;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code cluster} commands. */
+@Command(
+        name = "cluster",
+        description = "Start, inspect and stop a cluster on this host.",
+        footer = EXAMPLE + "cluster start --dir /tmp/gangway")
+public final class ClusterCommand {
+    /** The option that names a local cluster. */
+    static final class DirectoryOption {
+        @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The cluster's directory.")
+        private Path root;
+    }
+
+    @Command(
+            name = "start",
+            description = {
+                "Start one process per node, and return when the cluster is ready.",
+                "On an existing DIR, start the nodes that are not running. Options keep their stored values, and jobs"
+                        + " resume."
+            },
+            footer = EXAMPLE + "cluster start --dir /tmp/gangway --workers 8 --slots 75")
+    void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterSettingsOptions options, @Mixin Output output)
+            throws IOException {
+        ClusterSettings settings = options.applyTo(
+                ClusterDirectory.hasSettings(directory.root)
+                        ? ClusterDirectory.openExisting(directory.root).readSettings()
+                        : null);
+        LocalCluster cluster = LocalCluster.configureCluster(directory.root, settings);
+        cluster.startCluster();
+        ClusterReport report = cluster.createReport();
+        output.printResult(report.toJson(), () -> "The cluster is ready.\n" + report.formatSummary());
+    }
+
+    @Command(
+            name = "status",
+            description = "Show the addresses, slots and nodes.",
+            footer = EXAMPLE + "cluster status --dir /tmp/gangway --json")
+    void printStatus(@Mixin ClusterTarget target, @Mixin Output output) throws IOException {
+        ClusterReport report = target.createReport();
+        output.printResult(report.toJson(), report::formatDetails);
+    }
+
+    @Command(
+            name = "start-node",
+            description = "Start one stopped node. Its data directory may be intact, empty or old.",
+            footer = EXAMPLE + "cluster start-node --dir /tmp/gangway worker-2")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "ID", description = "The node's id.") String nodeId,
+            @Mixin Output output)
+            throws IOException {
+        LocalCluster cluster = LocalCluster.openCluster(directory.root);
+        long pid = cluster.startNode(nodeId);
+        output.printResult(Map.of("id", nodeId, "pid", pid), () -> nodeId + " is running with pid " + pid + ".");
+    }
+
+    @Command(
+            name = "force-recovery",
+            description = "After all coordinators were down, continue without those that do not return. Commits that"
+                    + " only they hold are lost.",
+            footer = EXAMPLE + "cluster force-recovery --connect host-1:7000,host-2:7000 --accept-data-loss")
+    void forceRecovery(@Mixin ClusterTarget target, @Mixin DataLossOption consent, @Mixin Output output)
+            throws IOException {
+        target.createClient().forceRecovery();
+        output.printResult(Map.of("recovering", true), () -> "Recovery has begun; `cluster status` shows its end.");
+    }
+
+    @Command(
+            name = "stop",
+            description = "End every node, paused ones too. The data stays.",
+            footer = EXAMPLE + "cluster stop --dir /tmp/gangway")
+    void stopCluster(@Mixin DirectoryOption directory, @Mixin Output output) throws IOException {
+        int nodeCount = LocalCluster.openCluster(directory.root).stopCluster();
+        output.printResult(Map.of("stopped_node_count", nodeCount), () -> "Stopped " + nodeCount + " nodes.");
+    }
+}

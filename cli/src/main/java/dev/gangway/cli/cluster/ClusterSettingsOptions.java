@@ -1,0 +1,102 @@
+package dev.gangway.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.gangway.cli.command.ByteSize;
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.node.NodeConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster start}. An omitted option keeps its stored value. */
+final class ClusterSettingsOptions {
+    private static final int MAX_SLOTS_PER_WORKER = 100_000;
+    private static final int MAX_EPOCH_INTERVAL_MS = 10_000;
+    private static final long MIN_HEAP_BYTES = 32 * ByteSize.MIB;
+
+    @Option(names = "--workers", paramLabel = "N", description = "Worker processes (default: 4).")
+    private @Nullable Integer workerCount;
+
+    @Option(names = "--slots", paramLabel = "S", description = "Slots per worker (default: 150).")
+    private @Nullable Integer slotsPerWorker;
+
+    @Option(names = "--log-nodes", paramLabel = "L", description = "Log node processes (default: 3).")
+    private @Nullable Integer logNodeCount;
+
+    @Option(names = "--coordinators", paramLabel = "C", description = "Coordinator processes (default: 3).")
+    private @Nullable Integer coordinatorCount;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "Use ports from P to P + 999 (default: 17000).")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--worker-heap", paramLabel = "SIZE", description = "Heap per worker (default: from the memory).")
+    private @Nullable ByteSize workerHeap;
+
+    @Option(names = "--log-heap", paramLabel = "SIZE", description = "Heap per log node (default: from the memory).")
+    private @Nullable ByteSize logHeap;
+
+    @Option(names = "--data-loops", paramLabel = "N", description = "Data loops per worker (default: from the cores).")
+    private @Nullable Integer dataLoopCount;
+
+    @Option(names = "--log-disk-limit", paramLabel = "SIZE", description = "Disk space per log node.")
+    private @Nullable ByteSize logDiskLimit;
+
+    @Option(names = "--epoch-interval-ms", paramLabel = "MS", description = "Epoch length (default: chosen per job).")
+    private @Nullable Integer epochIntervalMs;
+
+    @Option(names = "--jvm-option", paramLabel = "OPTION", description = "A JVM option for every node; repeatable.")
+    private @Nullable List<String> jvmOptions;
+
+    /** Returns validated settings. {@code stored} is null for a new cluster. */
+    ClusterSettings applyTo(@Nullable ClusterSettings stored) {
+        if (stored != null) {
+            requireUnchanged("--log-nodes", logNodeCount, stored.logNodeCount());
+            requireUnchanged("--coordinators", coordinatorCount, stored.coordinatorCount());
+            requireUnchanged("--base-port", basePort, stored.basePort());
+        }
+        ClusterSettings base = requireNonNullElse(stored, ClusterSettings.DEFAULTS);
+        ClusterSettings settings = new ClusterSettings(
+                requireNonNullElse(workerCount, base.workerCount()),
+                requireNonNullElse(slotsPerWorker, base.slotsPerWorker()),
+                requireNonNullElse(logNodeCount, base.logNodeCount()),
+                requireNonNullElse(coordinatorCount, base.coordinatorCount()),
+                requireNonNullElse(basePort, base.basePort()),
+                workerHeap != null ? workerHeap : base.workerHeap(),
+                logHeap != null ? logHeap : base.logHeap(),
+                dataLoopCount != null ? dataLoopCount : base.dataLoopCount(),
+                logDiskLimit != null ? logDiskLimit : base.logDiskLimit(),
+                epochIntervalMs != null ? epochIntervalMs : base.epochIntervalMs(),
+                requireNonNullElse(jvmOptions, base.jvmOptions()));
+        requireRange("--workers", settings.workerCount(), ClusterLayout.MAX_WORKERS);
+        requireRange("--slots", settings.slotsPerWorker(), MAX_SLOTS_PER_WORKER);
+        requireRange("--log-nodes", settings.logNodeCount(), ClusterLayout.MAX_LOG_NODES);
+        requireRange("--coordinators", settings.coordinatorCount(), ClusterLayout.MAX_COORDINATORS);
+        requireRange("--base-port", settings.basePort(), NodeConfig.MAX_PORT + 1 - ClusterLayout.PORT_COUNT);
+        requireRange("--data-loops", settings.dataLoopCount(), ClusterLayout.countPortsPerWorker(settings));
+        requireRange("--epoch-interval-ms", settings.epochIntervalMs(), MAX_EPOCH_INTERVAL_MS);
+        requireUsableHeap("--worker-heap", workerHeap);
+        requireUsableHeap("--log-heap", logHeap);
+        return settings;
+    }
+
+    private static void requireUnchanged(String option, @Nullable Integer value, int storedValue) {
+        if (value != null && value != storedValue) {
+            throw CommandException.createUsageError(option + "=" + value + " differs from the existing cluster's "
+                    + storedValue + "; omit it, or use another --dir");
+        }
+    }
+
+    private static void requireRange(String option, @Nullable Integer value, int maximum) {
+        if (value != null && (value < 1 || value > maximum)) {
+            throw CommandException.createUsageError(option + "=" + value + " must be from 1 to " + maximum);
+        }
+    }
+
+    private static void requireUsableHeap(String option, @Nullable ByteSize heap) {
+        if (heap != null && heap.bytes() < MIN_HEAP_BYTES) {
+            throw CommandException.createUsageError(
+                    option + "=" + heap + " must be at least " + new ByteSize(MIN_HEAP_BYTES));
+        }
+    }
+}

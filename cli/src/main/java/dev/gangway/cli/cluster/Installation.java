@@ -1,0 +1,43 @@
+package dev.gangway.cli.cluster;
+
+import dev.gangway.cli.command.CommandException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The files from which this process runs, as {@code bin/gangway} reports them in system properties. */
+public final class Installation {
+    private static final String HOME_PROPERTY = "gangway.home";
+    private static final String ARCHIVE_PROPERTY = "gangway.archive";
+
+    private Installation() {}
+
+    /** The directory that holds {@code bin}, {@code conf} and {@code examples}. */
+    public static Path getHomeDirectory() {
+        String home = System.getProperty(HOME_PROPERTY);
+        if (home == null) {
+            throw CommandException.createFailure("property " + HOME_PROPERTY + " is not set; run bin/gangway");
+        }
+        return Path.of(home);
+    }
+
+    static Path getJavaExecutable() {
+        return Path.of(System.getProperty("java.home"), "bin", "java");
+    }
+
+    static String getClassPath() {
+        return System.getProperty("java.class.path");
+    }
+
+    /** The JVM options with which {@code bin/gangway node run} would start. */
+    static List<String> listNodeJvmOptions() {
+        Path configDirectory = getHomeDirectory().resolve("conf");
+        List<String> options = new ArrayList<>(
+                List.of("@" + configDirectory.resolve("common.jvm"), "@" + configDirectory.resolve("node.jvm")));
+        String archiveFile = System.getProperty(ARCHIVE_PROPERTY);
+        if (archiveFile != null) {
+            options.add("-XX:SharedArchiveFile=" + archiveFile);
+        }
+        return options;
+    }
+}

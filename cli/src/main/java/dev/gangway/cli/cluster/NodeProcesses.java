@@ -1,0 +1,102 @@
+package dev.gangway.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.cli.node.NodeConfigFile;
+import dev.gangway.cli.node.NodeMain;
+import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.runtime.file.PrivateFiles;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Starts and finds the JVMs of a local cluster. There are no pid files: a JVM's first argument names its cluster
+ * directory and node, so a reused pid or a zombie is never mistaken for a node.
+ */
+final class NodeProcesses {
+    private static final int MAX_REPORTED_LOG_BYTES = 2000;
+
+    private final ClusterDirectory directory;
+    private final String markerPrefix;
+
+    /** A process that this command started, and the size of its log file before that. */
+    record StartedNode(NodeConfig config, Process process, Path logFile, long logOffset) {
+        /** If the process has exited, fails with the beginning of what it logged. */
+        void requireRunning() {
+            if (process.isAlive()) {
+                return;
+            }
+            try (InputStream input = Files.newInputStream(logFile)) {
+                input.skipNBytes(logOffset);
+                String log = new String(input.readNBytes(MAX_REPORTED_LOG_BYTES), UTF_8).strip();
+                throw CommandException.createFailure(
+                        config.id() + " exited with code " + process.exitValue() + "; " + logFile + " says:\n" + log);
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        }
+    }
+
+    NodeProcesses(ClusterDirectory directory) {
+        this.directory = directory;
+        markerPrefix = "-Dgangway.node=" + directory.getRoot() + "/";
+    }
+
+    /** The running and paused nodes by id. */
+    Map<String, ProcessHandle> findProcesses() {
+        Map<String, ProcessHandle> processes = new HashMap<>();
+        ProcessHandle.allProcesses()
+                .forEach(process -> findNodeId(process).ifPresent(id -> processes.put(id, process)));
+        return processes;
+    }
+
+    boolean hasCoordinator() {
+        return ProcessHandle.allProcesses()
+                .flatMap(process -> findNodeId(process).stream())
+                .anyMatch(id -> id.startsWith(ClusterLayout.formatRole(NodeRole.COORDINATOR)));
+    }
+
+    /** The process gets its own session and none of the caller's streams, so it outlives the caller's terminal. */
+    StartedNode startProcess(NodeConfig config, List<String> jvmOptions) throws IOException {
+        Path configFile = directory.getConfigFile(config.id());
+        Path logFile = directory.getLogFile(config.id());
+        PrivateFiles.createDirectories(configFile.resolveSibling(""));
+        PrivateFiles.createDirectories(logFile.resolveSibling(""));
+        PrivateFiles.createDirectories(directory.getDataDirectory(config.id()));
+        NodeConfigFile.writeConfig(configFile, config);
+
+        List<String> command = new ArrayList<>(
+                List.of("setsid", Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
+        command.addAll(Installation.listNodeJvmOptions());
+        command.addAll(jvmOptions);
+        command.addAll(List.of(NodeMain.class.getName(), configFile.toString()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.getRoot().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                .redirectErrorStream(true);
+        // ProcessHandle reports no arguments for a command line over 4 KiB, so the class path stays out of it.
+        builder.environment().put("CLASSPATH", Installation.getClassPath());
+        long logOffset = logFile.toFile().length();
+        return new StartedNode(config, builder.start(), logFile, logOffset);
+    }
+
+    private Optional<String> findNodeId(ProcessHandle process) {
+        return process.info()
+                .arguments()
+                .filter(arguments -> arguments.length > 0 && arguments[0].startsWith(markerPrefix))
+                .map(arguments -> arguments[0].substring(markerPrefix.length()))
+                .filter(id -> !id.contains("/"));
+    }
+}

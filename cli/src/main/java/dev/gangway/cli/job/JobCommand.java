@@ -1,0 +1,118 @@
+package dev.gangway.cli.job;
+
+import static dev.gangway.cli.command.Help.EXAMPLE;
+import static dev.gangway.protocol.admin.AdminClient.createRequestId;
+
+import dev.gangway.cli.cluster.ClusterTarget;
+import dev.gangway.cli.command.Output;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobFileException;
+import dev.gangway.protocol.job.JobFileParser;
+import dev.gangway.protocol.job.JobSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code job} commands. */
+@Command(
+        name = "job",
+        description = "Submit, inspect and change jobs.",
+        footer = EXAMPLE + "job submit --dir /tmp/gangway examples/card-velocity.yaml")
+public final class JobCommand {
+    /** The parameter that names a job file. */
+    static final class JobFile {
+        @Parameters(paramLabel = "FILE", description = "The job file.")
+        private Path path;
+
+        JobSpec parseSpec() throws JobFileException {
+            return JobFileParser.parse(path);
+        }
+    }
+
+    /** The parameter that names a submitted job. */
+    static final class JobName {
+        @Parameters(paramLabel = "NAME", description = "The job's name.")
+        private String name;
+
+        AdminRequest.ChangeJob createRequest() {
+            return new AdminRequest.ChangeJob(createRequestId(), name);
+        }
+    }
+
+    @Command(
+            name = "validate",
+            description = "Check a job file without a cluster, and show its stages.",
+            footer = EXAMPLE + "job validate examples/card-velocity.yaml")
+    void validateJob(@Mixin JobFile file, @Mixin Output output) throws JobFileException {
+        JobSpec spec = file.parseSpec();
+        output.printResult(spec, () -> JobText.formatSpec(spec));
+    }
+
+    @Command(
+            name = "submit",
+            description = "Create the output topics and return when the job runs. Exit code 3 if it cannot get all of"
+                    + " its slots.",
+            footer = EXAMPLE + "job submit --dir /tmp/gangway examples/card-velocity.yaml")
+    void submitJob(@Mixin ClusterTarget target, @Mixin JobFile file, @Mixin Output output)
+            throws IOException, JobFileException {
+        var request = new AdminRequest.SubmitJob(createRequestId(), file.parseSpec());
+        printState(target.createClient().submitJob(request), output);
+    }
+
+    @Command(
+            name = "status",
+            description = "Show a job's state, its reason, progress and recent restarts.",
+            footer = EXAMPLE + "job status --dir /tmp/gangway card-velocity --json")
+    void printStatus(@Mixin ClusterTarget target, @Mixin JobName job, @Mixin Output output) throws IOException {
+        JobStatus status = target.createClient().getJobStatus(job.name);
+        output.printResult(status, () -> JobText.formatStatus(status));
+    }
+
+    @Command(name = "list", description = "List the jobs.", footer = EXAMPLE + "job list --dir /tmp/gangway")
+    void listJobs(@Mixin ClusterTarget target, @Mixin Output output) throws IOException {
+        List<JobStatus> jobs = target.createClient().listJobs();
+        output.printResult(jobs, () -> JobText.formatList(jobs));
+    }
+
+    @Command(
+            name = "update",
+            description = "Change a job's parallelism, or add or remove window stages. State and output topics stay.",
+            footer = EXAMPLE + "job update --dir /tmp/gangway card-velocity.yaml")
+    void updateJob(@Mixin ClusterTarget target, @Mixin JobFile file, @Mixin Output output)
+            throws IOException, JobFileException {
+        var request = new AdminRequest.UpdateJob(createRequestId(), file.parseSpec());
+        printState(target.createClient().updateJob(request), output);
+    }
+
+    @Command(
+            name = "suspend",
+            description = "Free a job's slots. State, offsets and output topics stay.",
+            footer = EXAMPLE + "job suspend --dir /tmp/gangway card-velocity")
+    void suspendJob(@Mixin ClusterTarget target, @Mixin JobName job, @Mixin Output output) throws IOException {
+        printState(target.createClient().suspendJob(job.createRequest()), output);
+    }
+
+    @Command(
+            name = "resume",
+            description = "Continue a suspended or failed job from its last committed epoch.",
+            footer = EXAMPLE + "job resume --dir /tmp/gangway card-velocity")
+    void resumeJob(@Mixin ClusterTarget target, @Mixin JobName job, @Mixin Output output) throws IOException {
+        printState(target.createClient().resumeJob(job.createRequest()), output);
+    }
+
+    @Command(
+            name = "cancel",
+            description = "End a job and discard its state. Committed output stays.",
+            footer = EXAMPLE + "job cancel --dir /tmp/gangway card-velocity")
+    void cancelJob(@Mixin ClusterTarget target, @Mixin JobName job, @Mixin Output output) throws IOException {
+        printState(target.createClient().cancelJob(job.createRequest()), output);
+    }
+
+    private static void printState(JobStatus status, Output output) {
+        output.printResult(status, () -> "Job " + status.name() + " is " + JobText.formatState(status) + ".");
+    }
+}

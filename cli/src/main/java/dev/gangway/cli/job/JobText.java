@@ -1,0 +1,125 @@
+package dev.gangway.cli.job;
+
+import dev.gangway.cli.command.ByteSize;
+import dev.gangway.cli.command.Table;
+import dev.gangway.protocol.admin.JobMetrics;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** The readable form of jobs. */
+final class JobText {
+    private JobText() {}
+
+    static String formatState(JobStatus job) {
+        return job.state() + (job.reason().isEmpty() ? "" : " (" + job.reason() + ")");
+    }
+
+    static String formatSpec(JobSpec spec) {
+        Table stages = new Table("STAGE", "KEY", "TOPIC")
+                .addRow("source", null, spec.source().topic());
+        if (spec.deduplicate() != null) {
+            stages.addRow(
+                    "deduplicate",
+                    spec.deduplicate().keyField(),
+                    spec.deduplicate().outputTopic());
+        }
+        spec.windows().forEach(window -> stages.addRow("window", window.keyField(), window.outputTopic()));
+        return "Job %s is valid. It needs %d slots: %d stages with parallelism %d.\n\n%s"
+                .formatted(
+                        spec.name(),
+                        (long) spec.countStages() * spec.parallelism(),
+                        spec.countStages(),
+                        spec.parallelism(),
+                        stages);
+    }
+
+    static String formatList(List<JobStatus> jobs) {
+        Table table = new Table("NAME", "STATE", "TASKS", "RESTARTS", "COMMITTED WATERMARK", "REASON");
+        for (JobStatus job : jobs) {
+            table.addRow(
+                    job.name(),
+                    job.state(),
+                    job.runningTasks(),
+                    job.restartCount(),
+                    formatWatermark(job.committedWatermark()),
+                    job.reason());
+        }
+        return table.toString();
+    }
+
+    static String formatStatus(JobStatus job) {
+        Table summary = new Table()
+                .addRow("Job:", job.name())
+                .addRow("State:", formatState(job))
+                .addRow("Input topic:", job.inputTopic())
+                .addRow("Tasks:", job.runningTasks() + " on " + job.workers().size() + " workers")
+                .addRow("Parallelism:", job.parallelism() + " of " + job.requestedParallelism())
+                .addRow("Attempt:", job.attempt())
+                .addRow("Committed epoch:", job.committedEpoch())
+                .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
+        JobStatus.WatermarkHolder holder = job.watermarkHolder();
+        if (holder != null) {
+            String producer = holder.producerId() == null ? "" : ", producer " + holder.producerId();
+            summary.addRow(
+                    "Watermark held by:", "partition " + holder.partition() + " on " + holder.worker() + producer);
+        }
+        if (job.metrics() != null) {
+            addMetrics(summary, job.metrics());
+        }
+        Table stages = new Table("STAGE", "KEY", "OUTPUT TOPIC", "ROWS IN THIS ATTEMPT");
+        job.stages()
+                .forEach(stage -> stages.addRow(stage.kind(), stage.keyField(), stage.outputTopic(), stage.rowCount()));
+        return summary + "\n\n" + stages + (job.recentRestarts().isEmpty() ? "" : "\n\n" + formatRestarts(job));
+    }
+
+    private static void addMetrics(Table summary, JobMetrics metrics) {
+        JobMetrics.Latency latency = metrics.outputLatency();
+        summary.addRow(
+                        "Input:",
+                        String.format(
+                                Locale.ROOT,
+                                "%,.0f records/s, lag %,d records",
+                                metrics.recordsPerSecond(),
+                                metrics.inputLag()))
+                .addRow(
+                        "Records:",
+                        String.format(
+                                Locale.ROOT,
+                                "%,d on time, %,d late, %,d expired, %,d future, %,d malformed; %,d duplicates",
+                                metrics.onTimeCount(),
+                                metrics.lateCount(),
+                                metrics.expiredCount(),
+                                metrics.futureCount(),
+                                metrics.malformedCount(),
+                                metrics.duplicateCount()))
+                .addRow(
+                        "Output latency:",
+                        String.format(Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
+                .addRow("State size:", ByteSize.formatBytes(metrics.stateBytes()));
+    }
+
+    private static Table formatRestarts(JobStatus job) {
+        Table restarts = new Table("RESTART TIME", "NODE", "STALL", "CAUSE");
+        for (JobStatus.Restart restart : job.recentRestarts()) {
+            restarts.addRow(
+                    Instant.ofEpochMilli(restart.timeMs()),
+                    restart.node(),
+                    restart.stallMs() == null ? null : restart.stallMs() + " ms",
+                    restart.cause());
+        }
+        return restarts;
+    }
+
+    private static String formatWatermark(long watermark) {
+        if (watermark <= Watermarks.MIN) {
+            return "none";
+        }
+        return watermark >= Watermarks.MAX
+                ? "end of input"
+                : Instant.ofEpochMilli(watermark).toString();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.gangway.cli.node;
+
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.command.Output;
+import dev.gangway.cli.command.Polling;
+import dev.gangway.protocol.admin.AdminClient;
+import dev.gangway.protocol.admin.NodeStatus;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the drain or removal of one node, and reports each new reason for waiting. */
+final class DrainMonitor {
+    private final AdminClient client;
+    private final Output output;
+    private NodeStatus status;
+    private @Nullable String reportedDetail;
+
+    DrainMonitor(AdminClient client, NodeStatus initialStatus, Output output) {
+        this.client = client;
+        this.output = output;
+        status = initialStatus;
+    }
+
+    NodeStatus waitUntilSafeToStop(Duration timeout) {
+        if (!Polling.waitUntil(this::checkSafeToStop, timeout)) {
+            throw CommandException.createFailure(status.id() + " is not safe to stop after " + timeout.toSeconds()
+                    + " s: " + status.detail() + "; the drain continues until `node undrain`");
+        }
+        return status;
+    }
+
+    private boolean checkSafeToStop() {
+        Optional<NodeStatus> listedStatus = client.getClusterStatus().nodes().stream()
+                .filter(node -> node.id().equals(status.id()))
+                .findFirst();
+        if (listedStatus.isEmpty()) {
+            // A removed node leaves the list once it is stopped.
+            return true;
+        }
+        status = listedStatus.get();
+        if (!status.safeToStop() && status.detail() != null && !status.detail().equals(reportedDetail)) {
+            reportedDetail = status.detail();
+            output.printProgress("Waiting: " + reportedDetail);
+        }
+        return status.safeToStop();
+    }
+}

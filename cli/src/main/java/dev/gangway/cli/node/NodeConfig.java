@@ -1,0 +1,118 @@
+package dev.gangway.cli.node;
+
+import dev.gangway.cli.command.ByteSize;
+import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.runtime.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a node's configuration file.
+ *
+ * <p>A node listens on consecutive ports from {@code address}. Coordinator: HTTP, control, Raft. Log node: Kafka,
+ * internal. Worker: one for each data loop.
+ *
+ * @param dataDir relative to the file; a worker needs none
+ * @param coordinators the {@code address} of each coordinator by id, equal in the files of all nodes
+ * @param slots of a worker
+ * @param dataLoops of a worker; by default one
+ * @param memoryLimit of a worker's state; by default a share of the heap
+ * @param diskLimit of a log node; by default its file system's size
+ * @param epochIntervalMs of a coordinator; by default chosen for each job
+ * @param insecure permits an address beyond loopback without TLS
+ */
+public record NodeConfig(
+        String id,
+        NodeRole role,
+        Address address,
+        @Nullable String dataDir,
+        Map<String, Address> coordinators,
+        @Nullable Integer slots,
+        @Nullable Integer dataLoops,
+        @Nullable ByteSize memoryLimit,
+        @Nullable ByteSize diskLimit,
+        @Nullable Integer epochIntervalMs,
+        boolean insecure) {
+    public static final int COORDINATOR_PORT_COUNT = 3;
+    public static final int LOG_PORT_COUNT = 2;
+    public static final int MAX_DATA_LOOPS = 64;
+    public static final int MAX_PORT = 65535;
+
+    static final int CONTROL_PORT_OFFSET = 1;
+    static final int RAFT_PORT_OFFSET = 2;
+    static final int LOG_INTERNAL_PORT_OFFSET = 1;
+
+    private static final Pattern ID_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    /** Every address on which the node listens. */
+    public List<Address> listAddresses() {
+        int portCount =
+                switch (role) {
+                    case COORDINATOR -> COORDINATOR_PORT_COUNT;
+                    case LOG -> LOG_PORT_COUNT;
+                    case WORKER -> dataLoops == null ? 1 : dataLoops;
+                };
+        return IntStream.range(0, portCount)
+                .mapToObj(offset -> addPortOffset(address, offset))
+                .toList();
+    }
+
+    List<Address> listControlAddresses() {
+        return List.copyOf(mapCoordinatorAddresses(CONTROL_PORT_OFFSET).values());
+    }
+
+    Map<String, Address> mapCoordinatorAddresses(int portOffset) {
+        Map<String, Address> addresses = new TreeMap<>();
+        coordinators.forEach((peerId, peer) -> addresses.put(peerId, addPortOffset(peer, portOffset)));
+        return addresses;
+    }
+
+    static Address addPortOffset(Address address, int offset) {
+        return new Address(address.host(), address.port() + offset);
+    }
+
+    /** Throws {@link IllegalArgumentException} with the name of the first invalid field. */
+    void validate() {
+        require(id != null, "id is missing");
+        require(role != null, "role is missing");
+        require(address != null, "address is missing");
+        require(coordinators != null && !coordinators.isEmpty(), "coordinators is missing");
+        require(ID_SYNTAX.matcher(id).matches(), "id=" + id + " must match " + ID_SYNTAX);
+        coordinators.forEach((peerId, peer) -> require(peer != null, "coordinators." + peerId + " has no address"));
+        require(role == NodeRole.WORKER || dataDir != null, "data_dir is missing");
+        require(role != NodeRole.WORKER || slots != null, "slots is missing");
+        requireRole(NodeRole.WORKER, "slots", slots);
+        requireRole(NodeRole.WORKER, "data_loops", dataLoops);
+        requireRole(NodeRole.WORKER, "memory_limit", memoryLimit);
+        requireRole(NodeRole.LOG, "disk_limit", diskLimit);
+        requireRole(NodeRole.COORDINATOR, "epoch_interval_ms", epochIntervalMs);
+        require(slots == null || slots > 0, "slots=" + slots + " must be positive");
+        require(
+                dataLoops == null || (dataLoops > 0 && dataLoops <= MAX_DATA_LOOPS),
+                "data_loops=" + dataLoops + " must be from 1 to " + MAX_DATA_LOOPS);
+        require(
+                epochIntervalMs == null || epochIntervalMs > 0,
+                "epoch_interval_ms=" + epochIntervalMs + " must be positive");
+        require(
+                role != NodeRole.COORDINATOR || address.equals(coordinators.get(id)),
+                "coordinators must list this node as " + id + ": " + address);
+        int portCount = listAddresses().size();
+        require(
+                address.port() > 0 && address.port() + portCount - 1 <= MAX_PORT,
+                "address=" + address + " must be the first of " + portCount + " ports from 1 to " + MAX_PORT);
+    }
+
+    private void requireRole(NodeRole expectedRole, String field, @Nullable Object value) {
+        require(value == null || role == expectedRole, field + " does not apply to this role");
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.gangway.cli.topic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.cli.command.CommandException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.LineNumberReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Appends JSON Lines to a topic. */
+final class TopicProducer {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private final Map<String, Object> clientConfig;
+    private final String topic;
+    private final ValueCodec codec;
+
+    TopicProducer(Map<String, Object> clientConfig, String topic, ValueCodec codec) {
+        this.clientConfig = clientConfig;
+        this.topic = topic;
+        this.codec = codec;
+    }
+
+    /** Checks a regular file completely first, so that an invalid line appends nothing. */
+    long produceFile(Path file) throws IOException {
+        if (Files.isRegularFile(file)) {
+            try (InputStream input = Files.newInputStream(file)) {
+                readValues(input, value -> {});
+            }
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            return produceStream(input);
+        }
+    }
+
+    /** Returns the number of records, all of them acknowledged. Lines before an invalid one are appended. */
+    long produceStream(InputStream input) throws IOException {
+        AtomicLong acknowledgedCount = new AtomicLong();
+        AtomicReference<Exception> firstError = new AtomicReference<>();
+        try (KafkaProducer<byte[], byte[]> producer =
+                new KafkaProducer<>(clientConfig, new ByteArraySerializer(), new ByteArraySerializer())) {
+            readValues(input, value -> {
+                requireNoError(firstError);
+                var unused = producer.send(new ProducerRecord<>(topic, value), (metadata, error) -> {
+                    if (error == null) {
+                        acknowledgedCount.incrementAndGet();
+                    } else {
+                        firstError.compareAndSet(null, error);
+                    }
+                });
+            });
+            producer.flush();
+            requireNoError(firstError);
+        } catch (KafkaException error) {
+            throw CommandException.createFailure(
+                    error.getMessage() + " (" + acknowledgedCount + " records were acknowledged)");
+        } catch (CommandException error) {
+            throw CommandException.createUsageError(
+                    error.getMessage() + " (" + acknowledgedCount + " earlier records were acknowledged)");
+        }
+        return acknowledgedCount.get();
+    }
+
+    private void readValues(InputStream input, Consumer<byte[]> sink) throws IOException {
+        LineNumberReader reader = new LineNumberReader(new InputStreamReader(input, UTF_8.newDecoder()));
+        try {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                String text = (line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line).strip();
+                if (!text.isEmpty()) {
+                    sink.accept(codec.encodeValue(text));
+                }
+            }
+        } catch (IllegalArgumentException error) {
+            throw CommandException.createUsageError("line " + reader.getLineNumber() + ": " + error.getMessage());
+        } catch (CharacterCodingException error) {
+            throw CommandException.createUsageError("the input is not UTF-8 after line " + reader.getLineNumber());
+        }
+    }
+
+    private static void requireNoError(AtomicReference<Exception> firstError) {
+        Exception error = firstError.get();
+        if (error != null) {
+            throw new KafkaException(error.getMessage(), error);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.gangway.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.cli.command.ByteSize;
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigFileTest {
+    private static final String WORKER_CONFIG = """
+            id: worker-a
+            role: worker
+            address: 127.0.0.1:7200
+            slots: 4
+            data_loops: 2
+            memory_limit: 2GiB
+            coordinators:
+              first: 127.0.0.1:7000
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsAFileWithByteOrderMarkAndCarriageReturnsAndWritesItBack() throws IOException {
+        Path file = writeFile("\uFEFF" + WORKER_CONFIG.replace("\n", "\r\n"));
+        NodeConfig config = NodeConfigFile.readConfig(file);
+        assertThat(config.listAddresses()).extracting(Address::port).containsExactly(7200, 7201);
+        assertThat(config.listControlAddresses()).containsExactly(new Address("127.0.0.1", 7001));
+        assertThat(config.memoryLimit()).isEqualTo(new ByteSize(2 * ByteSize.GIB));
+        NodeConfigFile.writeConfig(file, config);
+        assertThat(NodeConfigFile.readConfig(file)).isEqualTo(config);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            slots: 4       | slot: 4         | unknown field slot
+            slots: 4       | slots: four     | line 4: slots=four is invalid
+            slots: 4       | slots: 0        | slots=0 must be positive
+            slots: 4       | ''              | slots is missing
+            slots: 4       | id: again       | Duplicate field 'id'
+            role: worker   | role: broker    | expected coordinator, log or worker
+            role: worker   | role: log       | data_dir is missing
+            data_loops: 2  | disk_limit: 1g  | disk_limit does not apply
+            2GiB           | plenty          | memory_limit: size=plenty
+            127.0.0.1:7200 | 127.0.0.1       | must have the form HOST:PORT
+            127.0.0.1:7200 | 127.0.0.1:65535 | first of 2 ports
+            """)
+    void namesTheInvalidField(String original, String replacement, String expectedMessage) throws IOException {
+        Path file = writeFile(WORKER_CONFIG.replace(original, replacement));
+        assertThatThrownBy(() -> NodeConfigFile.readConfig(file))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void loopbackCheckRefusesTheWildcardAddress() throws IOException {
+        NodeConfig config =
+                NodeConfigFile.readConfig(writeFile(WORKER_CONFIG.replace("127.0.0.1:7200", "0.0.0.0:7200")));
+        assertThatThrownBy(() -> NodeMain.requireLoopback(config)).hasMessageContaining("--insecure");
+    }
+
+    private Path writeFile(String content) throws IOException {
+        return Files.writeString(directory.resolve("node.yaml"), content);
+    }
+}
