@@ -5,6 +5,9 @@ import dev.gangway.log.kafka.admin.MetadataHandler;
 import dev.gangway.log.kafka.admin.TopicAdminHandler;
 import dev.gangway.log.kafka.fetch.FetchHandler;
 import dev.gangway.log.kafka.fetch.ListOffsetsHandler;
+import dev.gangway.log.kafka.group.GroupRegistry;
+import dev.gangway.log.kafka.group.MembershipHandler;
+import dev.gangway.log.kafka.group.OffsetHandler;
 import dev.gangway.log.kafka.produce.ProduceHandler;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.ApiTable;
@@ -37,6 +40,9 @@ public final class KafkaEndpoint {
         ClusterViewCache views = new ClusterViewCache(nodeId, service);
         ProduceHandler produceHandler = new ProduceHandler(service, views, loop.getRandom());
         TopicAdminHandler topicAdminHandler = new TopicAdminHandler(service, views, loop);
+        GroupRegistry groups = new GroupRegistry(service, views, loop);
+        MembershipHandler membershipHandler = new MembershipHandler(groups);
+        OffsetHandler offsetHandler = new OffsetHandler(groups, service, views);
         fetchHandler = new FetchHandler(service, views, loop);
 
         ApiTable apis = new ApiTable();
@@ -49,6 +55,14 @@ public final class KafkaEndpoint {
         apis.add(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
         apis.add(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
         apis.add(ApiKeys.DESCRIBE_CONFIGS, 2, new ConfigHandler(views)::handleDescribeConfigs);
+        apis.add(ApiKeys.FIND_COORDINATOR, 2, membershipHandler::handleFindCoordinator);
+        apis.add(ApiKeys.JOIN_GROUP, 4, membershipHandler::handleJoinGroup);
+        apis.add(ApiKeys.SYNC_GROUP, 2, membershipHandler::handleSyncGroup);
+        apis.add(ApiKeys.HEARTBEAT, 2, membershipHandler::handleHeartbeat);
+        apis.add(ApiKeys.LEAVE_GROUP, 2, membershipHandler::handleLeaveGroup);
+        apis.add(ApiKeys.DESCRIBE_GROUPS, 4, membershipHandler::handleDescribeGroups);
+        apis.add(ApiKeys.OFFSET_COMMIT, 6, offsetHandler::handleOffsetCommit);
+        apis.add(ApiKeys.OFFSET_FETCH, 5, offsetHandler::handleOffsetFetch);
         server = new KafkaServer(environment, apis, service);
     }
 

@@ -77,9 +77,19 @@ public sealed interface CoordinatorMessage {
      * Answers a request of a log node.
      *
      * @param offsets the result of {@link NodeMessage.FetchOffsets}; otherwise empty
+     * @param membership with {@link NodeMessage.FetchOffsets}, the group's stored membership, if it has members
      */
-    record Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets)
+    record Reply(
+            long requestId,
+            Status status,
+            String detail,
+            List<ConsumerOffset> offsets,
+            @Nullable GroupMembership membership)
             implements CoordinatorMessage {
+        public Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets) {
+            this(requestId, status, detail, offsets, null);
+        }
+
         public enum Status {
             OK,
             ALREADY_EXISTS,

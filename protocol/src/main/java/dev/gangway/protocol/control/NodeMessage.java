@@ -25,7 +25,8 @@ public sealed interface NodeMessage {
                     CreateTopic.class,
                     CommitOffsets.class,
                     FetchOffsets.class,
-                    DeleteTopic.class));
+                    DeleteTopic.class,
+                    StoreMembership.class));
 
     /**
      * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
@@ -145,4 +146,7 @@ public sealed interface NodeMessage {
     record CommitOffsets(long requestId, String consumerGroup, List<ConsumerOffset> offsets) implements NodeMessage {}
 
     record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}
+
+    /** Replaces the membership that {@link FetchOffsets} returns. */
+    record StoreMembership(long requestId, String consumerGroup, GroupMembership membership) implements NodeMessage {}
 }

@@ -1,0 +1,318 @@
+package dev.gangway.log.kafka.group;
+
+import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group under Kafka's classic rebalance protocol. Transitions:
+ *
+ * <ul>
+ *   <li>any state to PREPARING_REBALANCE, when a member joins, leaves or expires;
+ *   <li>PREPARING_REBALANCE to COMPLETING_REBALANCE, once every remaining member has joined, or to EMPTY;
+ *   <li>COMPLETING_REBALANCE to STABLE, once the leader's assignment is stored;
+ *   <li>any state to DEAD, when this node stops serving the group.
+ * </ul>
+ *
+ * <p>The leader is the first member. Delayed responses are sent from tasks of their own, because a response can start
+ * the connection's next request, which would reenter this class.
+ */
+final class ConsumerGroup {
+    private static final int MAX_MEMBER_COUNT = 1024;
+    private static final long MAX_GROUP_BYTES = 2 << 20;
+    private static final long UNUSED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Lets consumers that start together share the first rebalance. */
+    private static final long INITIAL_JOIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Makes a membership durable. */
+    interface MembershipStore {
+        void store(GroupMembership membership, Runnable onStored);
+    }
+
+    private final EventLoop loop;
+    private final MembershipStore store;
+    private final Map<String, GroupMember> members = new LinkedHashMap<>();
+
+    /** Ids that were issued and not yet used in a join, with their deadlines. */
+    private final Map<String, Long> reservedIds = new LinkedHashMap<>();
+
+    private GroupState state = GroupState.EMPTY;
+    private int generation;
+    private String protocolType = "";
+    private String protocolName = "";
+    private long stateChangeNs;
+    private long earliestJoinEndNs;
+
+    ConsumerGroup(@Nullable GroupMembership stored, EventLoop loop, MembershipStore store) {
+        this.loop = loop;
+        this.store = store;
+        stateChangeNs = loop.getNanoTime();
+        earliestJoinEndNs = stateChangeNs;
+        if (stored != null && !stored.members().isEmpty()) {
+            state = GroupState.STABLE;
+            generation = stored.generation();
+            protocolType = stored.protocolType();
+            protocolName = stored.protocolName();
+            stored.members()
+                    .forEach(member -> members.put(member.id(), new GroupMember(member, protocolName, stateChangeNs)));
+        }
+    }
+
+    /** With {@code reserveId}, a first join only receives its id, so that a retry cannot add a second member. */
+    void join(
+            JoinGroupRequestData request,
+            String clientId,
+            boolean reserveId,
+            Consumer<JoinGroupResponseData> callback) {
+        boolean isFirstJoin = request.memberId().isEmpty();
+        String id = isFirstJoin
+                ? new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()).toString()
+                : request.memberId();
+        GroupMember member = new GroupMember(id, clientId, request, callback);
+        Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
+        if (error != Errors.NONE) {
+            callback.accept(createJoinError(error));
+        } else if (isFirstJoin && reserveId) {
+            reservedIds.put(id, loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
+            callback.accept(createJoinError(Errors.MEMBER_ID_REQUIRED).setMemberId(id));
+        } else {
+            reservedIds.remove(id);
+            protocolType = request.protocolType();
+            GroupMember replaced = members.put(id, member);
+            if (replaced != null) {
+                failRequests(replaced, Errors.REBALANCE_IN_PROGRESS);
+            }
+            startRebalance();
+        }
+    }
+
+    void sync(SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
+        Errors error = heartbeat(request.memberId(), request.generationId());
+        GroupMember member = members.get(request.memberId());
+        if (member == null || error != Errors.NONE) {
+            callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
+            return;
+        }
+        loop.execute(member.answerSync(Errors.REBALANCE_IN_PROGRESS, loop.getNanoTime()));
+        member.awaitAssignment(callback);
+        if (state == GroupState.STABLE) {
+            loop.execute(member.answerSync(Errors.NONE, loop.getNanoTime()));
+        } else if (member.getId().equals(getLeaderId())) {
+            storeAssignments(request.assignments());
+        }
+    }
+
+    Errors heartbeat(String memberId, int memberGeneration) {
+        Errors error = checkMember(memberId, memberGeneration);
+        return error == Errors.NONE && state == GroupState.PREPARING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
+    }
+
+    Errors leave(String memberId) {
+        boolean wasReserved = reservedIds.remove(memberId) != null;
+        boolean wasMember = removeMembers(member -> member.getId().equals(memberId));
+        return wasReserved || wasMember ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
+    }
+
+    /** A consumer that assigns its own partitions has a negative generation, and may commit only to an empty group. */
+    Errors checkCommit(String memberId, int memberGeneration) {
+        if (memberGeneration < 0 && state == GroupState.EMPTY) {
+            return Errors.NONE;
+        }
+        Errors error = checkMember(memberId, memberGeneration);
+        return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
+    }
+
+    void checkTimeouts() {
+        long nowNs = loop.getNanoTime();
+        reservedIds.values().removeIf(deadlineNs -> nowNs - deadlineNs > 0);
+        removeMembers(member -> member.isExpired(nowNs));
+        if (state == GroupState.PREPARING_REBALANCE && isRebalanceOverdue(nowNs)) {
+            removeMembers(member -> !member.isJoining());
+        } else if (state == GroupState.COMPLETING_REBALANCE && isRebalanceOverdue(nowNs)) {
+            removeMembers(member -> !member.isSyncing());
+        }
+        tryCompleteJoin();
+    }
+
+    /** Sends the waiting members to look for the group's node again. */
+    void close() {
+        setState(GroupState.DEAD);
+        members.values().forEach(member -> failRequests(member, Errors.NOT_COORDINATOR));
+    }
+
+    boolean isUnused() {
+        return state == GroupState.EMPTY
+                && reservedIds.isEmpty()
+                && loop.getNanoTime() - stateChangeNs > UNUSED_TIMEOUT_NS;
+    }
+
+    GroupState getState() {
+        return state;
+    }
+
+    GroupMembership getMembership() {
+        List<GroupMembership.Member> storedMembers = members.values().stream()
+                .map(member -> member.toStored(protocolName))
+                .toList();
+        return new GroupMembership(generation, protocolType, protocolName, storedMembers);
+    }
+
+    long getSizeInBytes() {
+        return members.values().stream().mapToLong(GroupMember::getSizeInBytes).sum();
+    }
+
+    static JoinGroupResponseData createJoinError(Errors error) {
+        return new JoinGroupResponseData().setErrorCode(error.code());
+    }
+
+    private Errors checkJoin(GroupMember member, String memberProtocolType, boolean isFirstJoin) {
+        if (state == GroupState.DEAD) {
+            return Errors.NOT_COORDINATOR;
+        }
+        if (!isFirstJoin && !members.containsKey(member.getId()) && !reservedIds.containsKey(member.getId())) {
+            return Errors.UNKNOWN_MEMBER_ID;
+        }
+        if (findCommonProtocol(member) == null || (!members.isEmpty() && !memberProtocolType.equals(protocolType))) {
+            return Errors.INCONSISTENT_GROUP_PROTOCOL;
+        }
+        if ((isFirstJoin && members.size() + reservedIds.size() >= MAX_MEMBER_COUNT)
+                || getSizeInBytes() + member.getSizeInBytes() > MAX_GROUP_BYTES) {
+            return Errors.GROUP_MAX_SIZE_REACHED;
+        }
+        return Errors.NONE;
+    }
+
+    private Errors checkMember(String memberId, int memberGeneration) {
+        GroupMember member = members.get(memberId);
+        if (state == GroupState.DEAD) {
+            return Errors.NOT_COORDINATOR;
+        }
+        if (member == null) {
+            return Errors.UNKNOWN_MEMBER_ID;
+        }
+        if (memberGeneration != generation) {
+            return Errors.ILLEGAL_GENERATION;
+        }
+        member.recordContact(loop.getNanoTime());
+        return Errors.NONE;
+    }
+
+    /** The first protocol of {@code candidate} that every other member supports. */
+    private @Nullable String findCommonProtocol(GroupMember candidate) {
+        return candidate.getProtocolNames().stream()
+                .filter(name -> members.values().stream()
+                        .allMatch(other -> other.getId().equals(candidate.getId())
+                                || other.getProtocolNames().contains(name)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean removeMembers(Predicate<GroupMember> condition) {
+        List<GroupMember> removed = members.values().stream().filter(condition).toList();
+        if (removed.isEmpty() || state == GroupState.DEAD) {
+            return false;
+        }
+        for (GroupMember member : removed) {
+            members.remove(member.getId());
+            failRequests(member, Errors.UNKNOWN_MEMBER_ID);
+        }
+        startRebalance();
+        return true;
+    }
+
+    private void startRebalance() {
+        long nowNs = loop.getNanoTime();
+        if (state != GroupState.PREPARING_REBALANCE) {
+            earliestJoinEndNs = nowNs + (state == GroupState.EMPTY ? INITIAL_JOIN_DELAY_NS : 0);
+            setState(GroupState.PREPARING_REBALANCE);
+            members.values().forEach(member -> loop.execute(member.answerSync(Errors.REBALANCE_IN_PROGRESS, nowNs)));
+        }
+        tryCompleteJoin();
+    }
+
+    private void tryCompleteJoin() {
+        long nowNs = loop.getNanoTime();
+        if (state != GroupState.PREPARING_REBALANCE
+                || nowNs - earliestJoinEndNs < 0
+                || !members.values().stream().allMatch(GroupMember::isJoining)) {
+            return;
+        }
+        generation = generation == Integer.MAX_VALUE ? 1 : generation + 1;
+        if (members.isEmpty()) {
+            setState(GroupState.EMPTY);
+            store.store(getMembership(), () -> {});
+            return;
+        }
+        setState(GroupState.COMPLETING_REBALANCE);
+        GroupMember leader = members.values().iterator().next();
+        // Each join has checked that a common protocol remains.
+        protocolName = Objects.requireNonNull(findCommonProtocol(leader));
+        for (GroupMember member : members.values()) {
+            JoinGroupResponseData response = new JoinGroupResponseData()
+                    .setGenerationId(generation)
+                    .setProtocolName(protocolName)
+                    .setLeader(leader.getId())
+                    .setMembers(member.equals(leader) ? listSubscriptions() : List.of());
+            loop.execute(member.answerJoin(response, nowNs));
+        }
+    }
+
+    private List<JoinGroupResponseMember> listSubscriptions() {
+        return getMembership().members().stream()
+                .map(member ->
+                        new JoinGroupResponseMember().setMemberId(member.id()).setMetadata(member.subscription()))
+                .toList();
+    }
+
+    /** No member starts on its assignment before it is durable, so the next node never continues an older one. */
+    private void storeAssignments(List<SyncGroupRequestAssignment> assignments) {
+        for (SyncGroupRequestAssignment assignment : assignments) {
+            GroupMember member = members.get(assignment.memberId());
+            if (member != null) {
+                member.setAssignment(assignment.assignment());
+            }
+        }
+        int storedGeneration = generation;
+        store.store(getMembership(), () -> {
+            if (state == GroupState.COMPLETING_REBALANCE && generation == storedGeneration) {
+                setState(GroupState.STABLE);
+                members.values().forEach(member -> loop.execute(member.answerSync(Errors.NONE, loop.getNanoTime())));
+            }
+        });
+    }
+
+    private void failRequests(GroupMember member, Errors error) {
+        loop.execute(member.answerJoin(createJoinError(error), loop.getNanoTime()));
+        loop.execute(member.answerSync(error, loop.getNanoTime()));
+    }
+
+    private boolean isRebalanceOverdue(long nowNs) {
+        return members.values().stream().allMatch(member -> nowNs - stateChangeNs > member.getRebalanceTimeoutNs());
+    }
+
+    private String getLeaderId() {
+        return members.keySet().iterator().next();
+    }
+
+    private void setState(GroupState newState) {
+        state = newState;
+        stateChangeNs = loop.getNanoTime();
+    }
+}

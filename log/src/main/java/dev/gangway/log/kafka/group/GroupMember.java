@@ -1,0 +1,127 @@
+package dev.gangway.log.kafka.group;
+
+import dev.gangway.protocol.control.GroupMembership;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** A member of a {@link ConsumerGroup}, with the request that it is waiting on, if any. */
+final class GroupMember {
+    private static final int OVERHEAD_BYTES = 256;
+    private static final byte[] NO_ASSIGNMENT = new byte[0];
+
+    private final String id;
+    private final String clientId;
+    private final int sessionTimeoutMs;
+    private final int rebalanceTimeoutMs;
+
+    /** The subscription for each assignment protocol, in the member's order of preference. */
+    private final Map<String, byte[]> subscriptions = new LinkedHashMap<>();
+
+    private byte[] assignment = NO_ASSIGNMENT;
+    private long lastContactNs;
+    private @Nullable Consumer<JoinGroupResponseData> joinCallback;
+    private @Nullable Consumer<SyncGroupResponseData> syncCallback;
+
+    GroupMember(String id, String clientId, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
+        this.id = id;
+        this.clientId = clientId;
+        sessionTimeoutMs = request.sessionTimeoutMs();
+        rebalanceTimeoutMs = Math.max(request.rebalanceTimeoutMs(), request.sessionTimeoutMs());
+        request.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.metadata()));
+        joinCallback = callback;
+    }
+
+    GroupMember(GroupMembership.Member stored, String protocolName, long nowNs) {
+        id = stored.id();
+        clientId = stored.clientId();
+        sessionTimeoutMs = stored.sessionTimeoutMs();
+        rebalanceTimeoutMs = stored.rebalanceTimeoutMs();
+        subscriptions.put(protocolName, stored.subscription());
+        assignment = stored.assignment();
+        lastContactNs = nowNs;
+    }
+
+    GroupMembership.Member toStored(String protocolName) {
+        byte[] subscription = Objects.requireNonNullElse(subscriptions.get(protocolName), NO_ASSIGNMENT);
+        return new GroupMembership.Member(id, clientId, sessionTimeoutMs, rebalanceTimeoutMs, subscription, assignment);
+    }
+
+    String getId() {
+        return id;
+    }
+
+    Set<String> getProtocolNames() {
+        return subscriptions.keySet();
+    }
+
+    long getRebalanceTimeoutNs() {
+        return TimeUnit.MILLISECONDS.toNanos(rebalanceTimeoutMs);
+    }
+
+    long getSizeInBytes() {
+        long size = (long) OVERHEAD_BYTES + clientId.length() + assignment.length;
+        for (Map.Entry<String, byte[]> entry : subscriptions.entrySet()) {
+            size += OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length;
+        }
+        return size;
+    }
+
+    void setAssignment(byte[] newAssignment) {
+        assignment = newAssignment;
+    }
+
+    void recordContact(long nowNs) {
+        lastContactNs = nowNs;
+    }
+
+    /** A member sends no heartbeat while it waits for a response. */
+    boolean isExpired(long nowNs) {
+        return !isJoining() && !isSyncing() && nowNs - lastContactNs > TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMs);
+    }
+
+    boolean isJoining() {
+        return joinCallback != null;
+    }
+
+    boolean isSyncing() {
+        return syncCallback != null;
+    }
+
+    /** Returns the action that sends the response. */
+    Runnable answerJoin(JoinGroupResponseData response, long nowNs) {
+        Consumer<JoinGroupResponseData> callback = joinCallback;
+        joinCallback = null;
+        if (callback == null) {
+            return () -> {};
+        }
+        recordContact(nowNs);
+        return () -> callback.accept(response.setMemberId(id));
+    }
+
+    void awaitAssignment(Consumer<SyncGroupResponseData> callback) {
+        syncCallback = callback;
+    }
+
+    /** Returns the action that sends the response. */
+    Runnable answerSync(Errors error, long nowNs) {
+        Consumer<SyncGroupResponseData> callback = syncCallback;
+        syncCallback = null;
+        if (callback == null) {
+            return () -> {};
+        }
+        recordContact(nowNs);
+        SyncGroupResponseData response = new SyncGroupResponseData()
+                .setErrorCode(error.code())
+                .setAssignment(error == Errors.NONE ? assignment : NO_ASSIGNMENT);
+        return () -> callback.accept(response);
+    }
+}

@@ -1,0 +1,246 @@
+package dev.gangway.log.kafka;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.ConsumerOffset;
+import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
+
+/** The log and the coordinator of several nodes, in memory. Each topic is one shard, with the topic's id. */
+final class InMemoryCluster {
+    private final List<LogNodeInfo> nodes = new ArrayList<>();
+    private final List<TopicInfo> topics = new ArrayList<>();
+    private final Map<List<Integer>, Partition> partitions = new HashMap<>();
+    private final Map<String, Map<List<Integer>, ConsumerOffset>> offsets = new HashMap<>();
+    private final Map<String, GroupMembership> memberships = new HashMap<>();
+    private final List<IntConsumer> shardListeners = new ArrayList<>();
+    private final List<Boolean> producerCloses = new ArrayList<>();
+    private LogTopology topology;
+    private int nextTopicId = 1;
+    private int readCount;
+
+    synchronized PartitionService addNode(String nodeId, Address kafkaAddress, EventLoop loop) {
+        nodes.add(new LogNodeInfo(nodeId, nodes.size(), kafkaAddress, kafkaAddress, true));
+        publishTopology();
+        return new Service(nodeId, loop);
+    }
+
+    synchronized void setAlive(int brokerId, boolean alive) {
+        LogNodeInfo node = nodes.get(brokerId);
+        nodes.set(brokerId, new LogNodeInfo(node.id(), brokerId, node.address(), node.kafkaAddress(), alive));
+        publishTopology();
+    }
+
+    synchronized void addTopic(String name, TopicKind kind, int partitionCount, long retentionMs) {
+        int id = nextTopicId++;
+        topics.add(new TopicInfo(id, name, kind, partitionCount, List.of(id), retentionMs, TopicInfo.DISK_SHARE));
+        publishTopology();
+    }
+
+    /** The argument {@code orderly} of each {@code closeProducerConnection}. */
+    synchronized List<Boolean> getProducerCloses() {
+        return List.copyOf(producerCloses);
+    }
+
+    synchronized List<Integer> getStoredCodecIds() {
+        return partitions.values().stream()
+                .flatMap(partition -> partition.batches.values().stream())
+                .map(batch -> batch[RecordBatches.ATTRIBUTES_OFFSET + 1] & RecordBatches.COMPRESSION_MASK)
+                .toList();
+    }
+
+    synchronized int getReadCount() {
+        return readCount;
+    }
+
+    /** The first live node leads every shard. */
+    private void publishTopology() {
+        String leader = nodes.stream()
+                .filter(LogNodeInfo::alive)
+                .findFirst()
+                .map(LogNodeInfo::id)
+                .orElse("");
+        List<String> replicas = nodes.stream().map(LogNodeInfo::id).toList();
+        List<ShardInfo> shards = topics.stream()
+                .map(topic -> new ShardInfo(topic.id(), topic.kind(), 0, replicas, leader, 0, 0, List.of(), List.of()))
+                .toList();
+        topology = new LogTopology("test-cluster", 0, List.copyOf(nodes), List.copyOf(topics), shards);
+        topics.forEach(topic -> shardListeners.forEach(listener -> listener.accept(topic.id())));
+    }
+
+    private synchronized Reply applyRequest(NodeMessage message) {
+        Reply.Status status = Reply.Status.OK;
+        if (message instanceof NodeMessage.CreateTopic create) {
+            if (topics.stream().anyMatch(topic -> topic.name().equals(create.name()))) {
+                status = Reply.Status.ALREADY_EXISTS;
+            } else if (!create.validateOnly() && create.partitionCount() <= 1000) {
+                addTopic(create.name(), TopicKind.INPUT, create.partitionCount(), create.retentionMs());
+            }
+        } else if (message instanceof NodeMessage.DeleteTopic delete) {
+            status = topics.removeIf(topic -> topic.name().equals(delete.name())) ? status : Reply.Status.NOT_FOUND;
+            publishTopology();
+        } else if (message instanceof NodeMessage.CommitOffsets commit) {
+            commit.offsets()
+                    .forEach(offset -> offsets.computeIfAbsent(commit.consumerGroup(), key -> new HashMap<>())
+                            .put(List.of(offset.topicId(), offset.partition()), offset));
+        } else if (message instanceof NodeMessage.StoreMembership store) {
+            memberships.put(store.consumerGroup(), store.membership());
+        } else if (message instanceof NodeMessage.FetchOffsets fetch) {
+            List<ConsumerOffset> committed = List.copyOf(
+                    offsets.getOrDefault(fetch.consumerGroup(), Map.of()).values());
+            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()));
+        }
+        return new Reply(0, status, status.name(), List.of());
+    }
+
+    private synchronized Partition getPartition(int topicId, int partition) {
+        return partitions.computeIfAbsent(List.of(topicId, partition), key -> new Partition());
+    }
+
+    private synchronized long appendBatch(int topicId, int index, ByteBuf batch, long timeMs) {
+        Partition partition = getPartition(topicId, index);
+        long baseOffset = partition.endOffset;
+        batch.setLong(RecordBatches.BASE_OFFSET_OFFSET, baseOffset)
+                .setLong(RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs)
+                .setShort(
+                        RecordBatches.ATTRIBUTES_OFFSET,
+                        batch.getShort(RecordBatches.ATTRIBUTES_OFFSET) | RecordBatches.LOG_APPEND_TIME_FLAG)
+                .setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(batch, 0));
+        partition.batches.put(baseOffset, ByteBufUtil.getBytes(batch));
+        partition.endOffset += batch.getInt(RecordBatches.RECORD_COUNT_OFFSET);
+        batch.release();
+        shardListeners.forEach(listener -> listener.accept(topicId));
+        return baseOffset;
+    }
+
+    private static final class Partition {
+        final TreeMap<Long, byte[]> batches = new TreeMap<>();
+        long endOffset;
+    }
+
+    /** Completes produce calls after a random delay, so that their order differs from the order of the requests. */
+    private final class Service implements PartitionService {
+        private final String nodeId;
+        private final EventLoop loop;
+
+        Service(String nodeId, EventLoop loop) {
+            this.nodeId = nodeId;
+            this.loop = loop;
+        }
+
+        @Override
+        public LogTopology getTopology() {
+            synchronized (InMemoryCluster.this) {
+                return topology;
+            }
+        }
+
+        @Override
+        public void produce(
+                long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
+            if (getOffsetRange(topicId, partition).status() != Status.OK) {
+                batch.release();
+                callback.accept(new ProduceResult(Status.NOT_LEADER, -1, -1));
+                return;
+            }
+            long timeMs = loop.getCurrentTimeMs();
+            ProduceResult result = new ProduceResult(Status.OK, appendBatch(topicId, partition, batch, timeMs), timeMs);
+            loop.schedule(loop.getRandom().nextLong(2_000_000), () -> callback.accept(result));
+        }
+
+        @Override
+        public void closeProducerConnection(long connectionId, boolean orderly) {
+            synchronized (InMemoryCluster.this) {
+                producerCloses.add(orderly);
+            }
+        }
+
+        @Override
+        public OffsetRange getOffsetRange(int topicId, int partition) {
+            synchronized (InMemoryCluster.this) {
+                boolean leads = topology.shards().stream()
+                        .anyMatch(
+                                shard -> shard.id() == topicId && shard.leader().equals(nodeId));
+                return new OffsetRange(
+                        leads ? Status.OK : Status.NOT_LEADER, 0, getPartition(topicId, partition).endOffset);
+            }
+        }
+
+        @Override
+        public void read(int topicId, int index, long offset, int maxBytes, Consumer<ReadResult> callback) {
+            ByteBuf batches = Unpooled.directBuffer();
+            Status status = Status.OK;
+            synchronized (InMemoryCluster.this) {
+                readCount++;
+                Partition partition = getPartition(topicId, index);
+                if (offset < 0 || offset > partition.endOffset) {
+                    status = Status.OFFSET_OUT_OF_RANGE;
+                } else if (offset < partition.endOffset) {
+                    for (byte[] batch : partition
+                            .batches
+                            .tailMap(partition.batches.floorKey(offset))
+                            .values()) {
+                        if (batches.isReadable() && batches.readableBytes() + batch.length > maxBytes) {
+                            break;
+                        }
+                        batches.writeBytes(batch);
+                    }
+                }
+            }
+            ReadResult result = new ReadResult(status, batches);
+            if (loop.getRandom().nextBoolean()) {
+                callback.accept(result);
+            } else {
+                loop.execute(() -> callback.accept(result));
+            }
+        }
+
+        @Override
+        public void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback) {
+            TimestampResult result;
+            synchronized (InMemoryCluster.this) {
+                result = getPartition(topicId, partition).batches.entrySet().stream()
+                        .map(entry -> new TimestampResult(
+                                Status.OK,
+                                entry.getKey(),
+                                Unpooled.wrappedBuffer(entry.getValue()).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET)))
+                        .filter(candidate -> candidate.timestampMs() >= timestampMs)
+                        .findFirst()
+                        .orElse(new TimestampResult(Status.OK, -1, -1));
+            }
+            callback.accept(result);
+        }
+
+        @Override
+        public void setShardListener(IntConsumer listener) {
+            synchronized (InMemoryCluster.this) {
+                shardListeners.add(shardId -> loop.execute(() -> listener.accept(shardId)));
+            }
+        }
+
+        @Override
+        public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {
+            Reply reply = applyRequest(requestFactory.apply(0));
+            loop.execute(() -> callback.accept(reply));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.gangway.log.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.gangway.protocol.cluster.TopicKind;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.record.CompressionType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** librdkafka against the endpoint. Skipped unless kcat is on the PATH. */
+class KcatTest {
+    private static final String LINES =
+            IntStream.range(0, 5000).mapToObj(index -> "line " + index + "\n").collect(Collectors.joining());
+
+    @TempDir
+    Path outputDirectory;
+
+    private EndpointFixture fixture;
+
+    @BeforeAll
+    static void requireKcat() {
+        assumeTrue(Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat"))));
+    }
+
+    @BeforeEach
+    void startEndpoints() throws IOException {
+        fixture = new EndpointFixture();
+        fixture.cluster.addTopic("events", TopicKind.INPUT, 1, 1000);
+        fixture.cluster.addTopic("counts", TopicKind.OUTPUT, 1, 1000);
+    }
+
+    @AfterEach
+    void stopEndpoints() {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void producesAndConsumesWithoutFallingBackToNoCompression(CompressionType codec) throws Exception {
+        runKcat(0, LINES, "-P -t events -X enable.idempotence=true -X linger.ms=100 -z " + codec.name);
+        assertThat(fixture.cluster.getStoredCodecIds()).contains((int) codec.id);
+        assertThat(runKcat(0, "", "-C -t events -e -q -X fetch.wait.max.ms=10")).isEqualTo(LINES);
+    }
+
+    @Test
+    void resumesItsGroupAfterTheLeaderFails() throws Exception {
+        String consume = "-G group -e -q -X auto.offset.reset=earliest -X fetch.wait.max.ms=10 events";
+        runKcat(0, LINES, "-P -t events");
+        assertThat(runKcat(0, "", consume)).isEqualTo(LINES);
+        runKcat(0, "next\n", "-P -t events -X acks=0");
+        fixture.stopNode(0);
+        assertThat(runKcat(0, "", consume)).endsWith("next\n").doesNotContain("line");
+    }
+
+    @Test
+    void reportsRefusals() throws Exception {
+        assertThat(runKcat(1, "a\n", "-P -t counts")).contains("Policy violation");
+        assertThat(runKcat(1, "a\n", "-P -t events -X transactional.id=test"))
+                .contains("does not support transactions");
+    }
+
+    private String runKcat(int expectedExitCode, String input, String arguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of("kcat", "-b", fixture.getBootstrapServers()));
+        command.addAll(List.of(arguments.split(" ")));
+        Path outputFile = outputDirectory.resolve("output");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start();
+        try {
+            try (OutputStream stream = process.getOutputStream()) {
+                stream.write(input.getBytes(UTF_8));
+            }
+            assertThat(process.waitFor(30, TimeUnit.SECONDS)).as(arguments).isTrue();
+            String output = Files.readString(outputFile);
+            assertThat(process.exitValue()).as(output).isEqualTo(expectedExitCode);
+            return output;
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}

@@ -1,0 +1,356 @@
+package dev.gangway.log.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import dev.gangway.simulatedruntime.Simulator;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Ordering, waiting, limits and garbage, in the simulation. An exception that escapes the endpoint fails the test. */
+class WireProtocolTest {
+    private static final Address ADDRESS = new Address("log", 9092);
+    private static final int PARTITION_COUNT = 600;
+
+    private final Simulator simulator = new Simulator(1);
+    private final InMemoryCluster cluster = new InMemoryCluster();
+    private final Environment clientEnvironment =
+            simulator.addHost("client").start().createEnvironment();
+
+    @BeforeEach
+    void startEndpoint() {
+        Environment environment = simulator.addHost("log").start().createEnvironment();
+        new KafkaEndpoint("log", ADDRESS, environment, cluster.addNode("log", ADDRESS, environment.loop())).start();
+        cluster.addTopic("events", TopicKind.INPUT, PARTITION_COUNT, 1000);
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() {
+        RawClient client = connect();
+        for (int index = 0; index < 3000; index++) {
+            client.send(createProduce(-1, 0, 10), 8);
+        }
+        client.send(new MetadataRequestData(), 8);
+        waitForResponses(client, 3001);
+        for (int index = 0; index < 3000; index++) {
+            ProduceResponseData response = client.takeResponse(ProduceResponseData.class);
+            assertThat(response.responses()
+                            .iterator()
+                            .next()
+                            .partitionResponses()
+                            .get(0)
+                            .baseOffset())
+                    .isEqualTo(index);
+        }
+        assertThat(client.takeResponse(MetadataResponseData.class).brokers()).hasSize(1);
+    }
+
+    @Test
+    void appendsEverythingThatWasSentWithoutAcksBeforeTheClose() {
+        RawClient producer = connect();
+        producer.send(new MetadataRequestData(), 8);
+        waitForResponses(producer, 1);
+        for (int index = 0; index < 3000; index++) {
+            producer.send(createProduce(0, 0, 10), 8);
+        }
+        producer.connection.close();
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getStoredCodecIds()).hasSize(3000);
+        assertThat(cluster.getProducerCloses()).hasSize(1);
+    }
+
+    @Test
+    void longPollReadsOnlyThePartitionThatReceivedData() {
+        RawClient consumer = connect();
+        consumer.send(createFetch(), 11);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(consumer.getResponseCount()).isZero();
+        connect().send(createProduce(-1, 599, 10), 8);
+        waitForResponses(consumer, 1);
+        assertThat(consumer.takeResponse(FetchResponseData.class)
+                        .responses()
+                        .get(0)
+                        .partitions())
+                .hasSize(PARTITION_COUNT)
+                .filteredOn(partition -> partition.records().sizeInBytes() > 0)
+                .singleElement()
+                .matches(partition -> partition.partitionIndex() == 599 && partition.lastStableOffset() == 1);
+        assertThat(cluster.getReadCount()).isEqualTo(1);
+    }
+
+    @Test
+    void longPollEndsForAMetadataRequestBehindIt() {
+        RawClient consumer = connect();
+        consumer.send(createFetch(), 11);
+        consumer.send(new MetadataRequestData(), 8);
+        waitForResponses(consumer, 2);
+        assertThat(consumer.takeResponse(FetchResponseData.class).errorCode()).isZero();
+    }
+
+    @Test
+    void fetchReturnsTheFirstBatchWhateverItsLimit() {
+        RawClient client = connect();
+        client.send(createProduce(-1, 1, 100_000), 8);
+        client.send(createProduce(-1, 2, 100_000), 8);
+        client.send(createFetch().setMaxBytes(1), 11);
+        waitForResponses(client, 3);
+        client.takeResponse(ProduceResponseData.class);
+        client.takeResponse(ProduceResponseData.class);
+        assertThat(client.takeResponse(FetchResponseData.class)
+                        .responses()
+                        .get(0)
+                        .partitions())
+                .filteredOn(partition -> partition.records().sizeInBytes() > 100_000)
+                .hasSize(1);
+    }
+
+    @Test
+    void stopsServingAClientThatDoesNotReadItsResponses() {
+        RawClient client = connect();
+        client.send(createProduce(-1, 0, 500_000), 8);
+        waitForResponses(client, 1);
+        client.connection.setReadEnabled(false);
+        for (int index = 0; index < 100; index++) {
+            client.send(createFetch(), 11);
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getReadCount()).isLessThan(30);
+        client.connection.setReadEnabled(true);
+        waitForResponses(client, 101);
+    }
+
+    @Test
+    void answersAnUnknownApiVersionsVersionWithTheSupportedRange() {
+        RawClient client = connect();
+        client.send(ByteBuffer.wrap(client.encode(new ApiVersionsRequestData(), 0))
+                .putShort(2, (short) 99)
+                .array());
+        waitForResponses(client, 1);
+        ApiVersionsResponseData response = client.takeResponse(ApiVersionsResponseData.class);
+        assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+        assertThat(response.apiKeys()).isNotEmpty().allMatch(api -> api.minVersion() == 0);
+    }
+
+    @Test
+    void closesTheConnectionOfAnOversizedRequest() {
+        RawClient client = connect();
+        client.send(Arrays.copyOf(client.encode(new MetadataRequestData(), 8), 2 << 20));
+        simulator.runUntil(client::isClosed, Duration.ofSeconds(1));
+        assertThat(client.getResponseCount()).isZero();
+    }
+
+    @Test
+    void rebalancesWithoutAMemberWhoseSessionExpires() {
+        RawClient first = connect();
+        JoinGroupResponseData firstJoin = call(first, createJoin(), 3, JoinGroupResponseData.class);
+        call(first, createSync(firstJoin.memberId(), 1), 2, SyncGroupResponseData.class);
+        RawClient second = connect();
+        second.send(createJoin(), 3);
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(second.getResponseCount()).isZero();
+        simulator.runFor(Duration.ofSeconds(2));
+        JoinGroupResponseData secondJoin = second.takeResponse(JoinGroupResponseData.class);
+        assertThat(secondJoin.members()).hasSize(1);
+        assertThat(secondJoin.leader()).isEqualTo(secondJoin.memberId());
+        assertThat(call(first, createHeartbeat(firstJoin.memberId(), 1), 2, HeartbeatResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    }
+
+    @Test
+    void garbageHarmsNoOtherConnection() {
+        RawClient bystander = connect();
+        ApiVersionsResponseData versions =
+                call(bystander, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+        List<ApiMessage> validRequests = createValidRequests();
+        assertThat(validRequests).hasSameSizeAs(versions.apiKeys());
+        Random random = new Random(1);
+        RawClient fuzzer = connect();
+        int closeCount = 0;
+        for (int round = 0; round < Integer.getInteger("fuzzRounds", 10_000); round++) {
+            ApiMessage request = validRequests.get(random.nextInt(validRequests.size()));
+            int version = random.nextInt(
+                    ApiKeys.forId(request.apiKey()).oldestVersion(),
+                    versions.apiKeys().find(request.apiKey()).maxVersion() + 1);
+            fuzzer.send(mutate(fuzzer.encode(request, version), random));
+            simulator.runFor(Duration.ofMillis(20));
+            closeCount += fuzzer.isClosed() ? 1 : 0;
+            if (fuzzer.isClosed() || round % 10 == 0) {
+                fuzzer.connection.close();
+                fuzzer = connect();
+            }
+        }
+        assertThat(closeCount).isGreaterThan(1000);
+        ProduceResponseData response = call(bystander, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
+        assertThat(response.responses()
+                        .iterator()
+                        .next()
+                        .partitionResponses()
+                        .get(0)
+                        .errorCode())
+                .isZero();
+    }
+
+    private static byte[] mutate(byte[] frame, Random random) {
+        int[] boundaryValues = {-1, 0, 1, Integer.MAX_VALUE, Integer.MIN_VALUE, Short.MAX_VALUE};
+        int index = random.nextInt(frame.length - Integer.BYTES);
+        int value = boundaryValues[random.nextInt(boundaryValues.length)];
+        return switch (random.nextInt(4)) {
+            case 0 -> Arrays.copyOf(frame, random.nextInt(frame.length + 10));
+            case 1 -> ByteBuffer.wrap(frame).putInt(index, value).array();
+            case 2 -> ByteBuffer.wrap(frame).putShort(index, (short) value).array();
+            default ->
+                ByteBuffer.wrap(frame).put(index, (byte) random.nextInt()).array();
+        };
+    }
+
+    private static List<ApiMessage> createValidRequests() {
+        CreateTopicsRequestData createTopics = new CreateTopicsRequestData();
+        CreateTopicsRequestData.CreatableTopic topic = new CreateTopicsRequestData.CreatableTopic()
+                .setName("new")
+                .setNumPartitions(1)
+                .setReplicationFactor((short) 1);
+        topic.configs()
+                .add(new CreateTopicsRequestData.CreatableTopicConfig()
+                        .setName("retention.ms")
+                        .setValue("1"));
+        createTopics.topics().add(topic);
+        FetchRequestData fetch = createFetch();
+        fetch.topics().get(0).setPartitions(fetch.topics().get(0).partitions().subList(0, 2));
+        return List.of(
+                new ApiVersionsRequestData(),
+                createProduce(-1, 0, 10),
+                fetch,
+                new InitProducerIdRequestData().setTransactionalId(null),
+                new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("new"))),
+                new ListOffsetsRequestData()
+                        .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                                .setName("events")
+                                .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition())))),
+                createTopics,
+                new DeleteTopicsRequestData().setTopicNames(List.of("new", "new")),
+                new CreatePartitionsRequestData(),
+                new DescribeConfigsRequestData()
+                        .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
+                                .setResourceType((byte) 2)
+                                .setResourceName("events"))),
+                new FindCoordinatorRequestData().setKey("group"),
+                createJoin(),
+                createSync("member", 1),
+                createHeartbeat("member", 1),
+                new LeaveGroupRequestData().setGroupId("group"),
+                new DescribeGroupsRequestData().setGroups(List.of("group")),
+                new OffsetCommitRequestData()
+                        .setGroupId("other")
+                        .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setName("events")
+                                .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))),
+                new OffsetFetchRequestData()
+                        .setGroupId("other")
+                        .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                                .setName("events")
+                                .setPartitionIndexes(List.of(0)))));
+    }
+
+    private static ProduceRequestData createProduce(int acks, int partition, int valueBytes) {
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) acks);
+        MemoryRecords records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[valueBytes]));
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName("events")
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setIndex(partition)
+                                .setRecords(records))));
+        return request;
+    }
+
+    private static FetchRequestData createFetch() {
+        List<FetchRequestData.FetchPartition> partitions = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> new FetchRequestData.FetchPartition()
+                        .setPartition(index)
+                        .setPartitionMaxBytes(1 << 20))
+                .toList();
+        return new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(30_000)
+                .setTopics(List.of(
+                        new FetchRequestData.FetchTopic().setTopic("events").setPartitions(partitions)));
+    }
+
+    private static JoinGroupRequestData createJoin() {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId("group")
+                .setProtocolType("consumer")
+                .setSessionTimeoutMs(6_000);
+        request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+        return request;
+    }
+
+    private static SyncGroupRequestData createSync(String memberId, int generation) {
+        return new SyncGroupRequestData()
+                .setGroupId("group")
+                .setMemberId(memberId)
+                .setGenerationId(generation);
+    }
+
+    private static HeartbeatRequestData createHeartbeat(String memberId, int generation) {
+        return new HeartbeatRequestData()
+                .setGroupId("group")
+                .setMemberId(memberId)
+                .setGenerationId(generation);
+    }
+
+    private RawClient connect() {
+        return new RawClient(clientEnvironment, ADDRESS);
+    }
+
+    private <T extends ApiMessage> T call(RawClient client, ApiMessage request, int version, Class<T> responseType) {
+        client.send(request, version);
+        waitForResponses(client, 1);
+        return client.takeResponse(responseType);
+    }
+
+    private void waitForResponses(RawClient client, int responseCount) {
+        simulator.runUntil(() -> client.getResponseCount() == responseCount, Duration.ofSeconds(5));
+    }
+}
