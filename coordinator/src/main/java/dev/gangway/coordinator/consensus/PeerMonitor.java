@@ -90,12 +90,9 @@ final class PeerMonitor implements AutoCloseable {
         if (requestNs - resetNs < 0) {
             return;
         }
-        PeerObservation previous = observations.get(nodeId);
-        long firstResponseNs = previous != null && previous.status().peerId().equals(status.peerId())
-                ? previous.firstResponseNs()
-                : System.nanoTime();
-        observations.put(
-                nodeId, new PeerObservation(status, firstResponseNs, requestNs, PeerObservation.Link.RESPONDING));
+        observations.compute(
+                nodeId,
+                (key, previous) -> PeerObservation.recordResponse(previous, status, requestNs, System.nanoTime()));
         onObservation.run();
     }
 

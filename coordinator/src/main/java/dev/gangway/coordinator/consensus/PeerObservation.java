@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.consensus;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The latest status of another replica.
  *
@@ -13,5 +15,13 @@ record PeerObservation(ReplicaStatus status, long firstResponseNs, long lastRequ
         /** The connection was closed or refused. */
         CLOSED,
         TIMED_OUT
+    }
+
+    static PeerObservation recordResponse(
+            @Nullable PeerObservation previous, ReplicaStatus status, long requestNs, long responseNs) {
+        long firstResponseNs = previous != null && previous.status().peerId().equals(status.peerId())
+                ? previous.firstResponseNs()
+                : responseNs;
+        return new PeerObservation(status, firstResponseNs, requestNs, Link.RESPONDING);
     }
 }

@@ -3,10 +3,9 @@ package dev.gangway.coordinator.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -24,9 +22,6 @@ import org.awaitility.core.ConditionFactory;
 final class TestCluster implements AutoCloseable {
     static final int SNAPSHOT_INTERVAL_ENTRIES = 64;
 
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped replica. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(25_000);
-
     private final Path directory;
     private final Map<String, Address> addresses = new TreeMap<>();
     private final Map<String, TestReplica> replicas = new TreeMap<>();
@@ -35,18 +30,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory, int replicaCount) {
         this.directory = directory;
         for (int index = 0; index < replicaCount; index++) {
-            addresses.put("coordinator-" + index, allocateAddress());
-        }
-    }
-
-    static Address allocateAddress() {
-        while (true) {
-            int port = NEXT_PORT.getAndIncrement();
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return new Address("127.0.0.1", socket.getLocalPort());
-            } catch (IOException e) {
-                assertThat(port).as("no free port: %s", e).isLessThan(25_999);
-            }
+            addresses.put("coordinator-" + index, TestPorts.allocateAddress());
         }
     }
 

@@ -1,0 +1,127 @@
+package dev.gangway.coordinator.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdminHttpServerTest {
+    private static final String CANCEL = "POST /api/v1/commands/cancel-job HTTP/1.1\n";
+    private static final String VALID_BODY = "{\"request_id\":\"request\",\"name\":\"job\"}";
+
+    private final FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null);
+
+    @AfterEach
+    void stopServer() {
+        coordinator.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "localhost:8080, http://localhost:8080, application/json; charset=utf-8, 200",
+        "[::1]:8080, , application/json, 200",
+        "127.0.0.1:8080, http://other.example, application/json, 403",
+        "127.0.0.1:8080, http://127.0.0.1:9999, application/json, 403",
+        "127.0.0.1:8080, null, application/json, 403",
+        "other.example:8080, http://other.example:8080, application/json, 403",
+        "127.0.0.1.other.example, , application/json, 403",
+        "127.0.0.1:8080, , text/plain, 415",
+        "127.0.0.1:8080, , application/x-www-form-urlencoded, 415"
+    })
+    void commandNeedsOwnHostOwnOriginAndJson(String host, String origin, String contentType, int expectedStatus)
+            throws IOException {
+        String response = coordinator.exchangeText(
+                CANCEL + "Host: " + host + (origin == null ? "" : "\nOrigin: " + origin) + "\nContent-Type: "
+                        + contentType + "\nContent-Length: " + VALID_BODY.length(),
+                VALID_BODY);
+
+        assertThat(response)
+                .startsWith("HTTP/1.1 " + expectedStatus)
+                .doesNotContainIgnoringCase("access-control-allow");
+        assertThat(coordinator.calls).hasSize(expectedStatus == 200 ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/api/v1/commands/cancel-job, 405",
+        "/api/v1/unknown, 404",
+        "/api/v1/jobs/%zz, 400",
+        "/../Dashboard.class, 404",
+        "/, 200"
+    })
+    void getRequestChangesNothing(String path, int expectedStatus) throws IOException {
+        assertThat(getPage(path)).startsWith("HTTP/1.1 " + expectedStatus);
+        assertThat(coordinator.calls).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "{\"name\":\"job\"} | body.request_id is missing",
+                "{\"request_id\":\"r\",\"nmae\":\"job\"} | body.nmae is missing, unknown or invalid",
+                "{\"request_id\":\"r\",\"name\":[]} | body.name is",
+                "null | body is missing",
+                "{\"request_id\" | not valid JSON"
+            })
+    void invalidBodyIsRefusedByFieldName(String body, String expectedMessage) throws IOException {
+        String response = coordinator.exchangeText(
+                CANCEL + "Host: localhost\nContent-Type: application/json\nContent-Length: " + body.length(), body);
+
+        assertThat(response).startsWith("HTTP/1.1 400").contains(expectedMessage);
+        assertThat(coordinator.calls).isEmpty();
+    }
+
+    @Test
+    void oversizedRequestIsRefusedBeforeItsBodyArrives() throws IOException {
+        String response = coordinator.exchangeText(
+                CANCEL + "Host: localhost\nConnection: close\nContent-Length: "
+                        + (AdminHttpServer.MAX_REQUEST_BYTES + 1),
+                "");
+
+        assertThat(response).startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void leaderExportsEveryMetricThatTheAlertRulesUse() throws IOException {
+        String metrics = getPage("/metrics");
+
+        assertThat(metrics.lines())
+                .contains(
+                        "gangway_coordinator_leader{node=\"coordinator-0\"} 1.0",
+                        "gangway_node_up{node=\"worker-37\",role=\"worker\"} 0.0",
+                        "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0",
+                        "gangway_job_commit_latency_seconds{job_name=\"card-velocity\",percentile=\"99\"} 0.021");
+        List<String> alertMetricNames = Pattern.compile("gangway_\\w+")
+                .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yaml")))
+                .results()
+                .map(match -> match.group())
+                .toList();
+        assertThat(alertMetricNames)
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name + " "));
+    }
+
+    @Test
+    void followerExportsOnlyItsOwnState() throws IOException {
+        coordinator.leading = false;
+        coordinator.recoveryStatus = "starting";
+
+        assertThat(getPage("/metrics").lines().filter(line -> line.startsWith("gangway_")))
+                .containsExactly(
+                        "gangway_coordinator_leader{node=\"coordinator-0\"} 0.0",
+                        "gangway_coordinator_recovering{node=\"coordinator-0\"} 1.0");
+    }
+
+    private String getPage(String path) throws IOException {
+        return coordinator.exchangeText("GET " + path + " HTTP/1.1\nHost: localhost", "");
+    }
+}

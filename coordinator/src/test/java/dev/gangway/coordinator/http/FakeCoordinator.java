@@ -1,0 +1,109 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.coordinator.TestPorts;
+import dev.gangway.coordinator.consensus.RecoveryControl;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.tls.TlsCredentials;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A real HTTP server over an {@link AdminService} that records its calls and answers from {@link StatusFixtures}. */
+final class FakeCoordinator implements RecoveryControl, AutoCloseable {
+    record Call(String methodName, Object argument) {}
+
+    static final TopicStatus TOPIC = new TopicStatus("topic", TopicKind.INPUT, 4, 1000, -1, null, List.of(), List.of());
+    static final TopicSchema SCHEMA = new TopicSchema(JobSpec.Format.JSON, null);
+    static final NodeStatus NODE = StatusFixtures.createCluster().nodes().get(0);
+
+    final List<Call> calls = new CopyOnWriteArrayList<>();
+    final Address address;
+    volatile boolean leading;
+    volatile @Nullable String recoveryStatus;
+
+    /** Returns the result of a call with an argument, or null for the fixture. */
+    volatile Function<Call, CompletableFuture<?>> interceptor = call -> null;
+
+    private final long startMs = System.currentTimeMillis();
+    private final AdminHttpServer server;
+
+    FakeCoordinator(String nodeId, boolean leading, @Nullable TlsCredentials credentials) {
+        this.leading = leading;
+        address = TestPorts.allocateAddress();
+        AdminService service = (AdminService) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {AdminService.class},
+                (proxy, method, arguments) -> answerCall(method.getName(), arguments));
+        server = new AdminHttpServer(new AdminHttpConfig(nodeId, Map.of(nodeId, address), credentials), service, this);
+        server.start();
+    }
+
+    private CompletableFuture<?> answerCall(String methodName, Object @Nullable [] arguments) {
+        if (!leading) {
+            return CompletableFuture.failedFuture(new AdminException(AdminError.Kind.NOT_LEADER, "not the leader"));
+        }
+        if (arguments != null) {
+            Call call = new Call(methodName, arguments[0]);
+            calls.add(call);
+            CompletableFuture<?> intercepted = interceptor.apply(call);
+            if (intercepted != null) {
+                return intercepted;
+            }
+        }
+        long elapsedS = (System.currentTimeMillis() - startMs) / 1000;
+        return CompletableFuture.completedFuture(
+                switch (methodName) {
+                    case "getClusterStatus" -> StatusFixtures.createCluster();
+                    case "listJobs" ->
+                        List.of(
+                                StatusFixtures.createJob("card-velocity", startMs, elapsedS),
+                                StatusFixtures.createJob(StatusFixtures.MARKUP, startMs, 0));
+                    case "listTopics" -> List.of(TOPIC);
+                    case "createTopic", "alterTopic", "describeTopic" -> TOPIC;
+                    case "getTopicSchema" -> SCHEMA;
+                    case "deleteTopic" -> null;
+                    case "drainNode", "undrainNode", "removeNode", "abandonReplicas" -> NODE;
+                    default -> StatusFixtures.createJob("job", 0, 0);
+                });
+    }
+
+    @Override
+    public @Nullable String getRecoveryStatus() {
+        return recoveryStatus;
+    }
+
+    @Override
+    public CompletableFuture<Void> forceRecovery() {
+        calls.add(new Call("forceRecovery", ""));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Sends {@code head} and {@code body} as they are, and returns the whole response. */
+    String exchangeText(String head, String body) throws IOException {
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            socket.getOutputStream()
+                    .write((head.replace("\n", "\r\n") + "\r\n\r\n" + body).getBytes(StandardCharsets.UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+}

@@ -1,0 +1,112 @@
+package dev.gangway.coordinator.http;
+
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.JobMetrics;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The status of a cluster with 150 workers, one of them down and one excluded. */
+final class StatusFixtures {
+    static final String MARKUP = "<img src=x onerror=\"document.title='injected'\">";
+
+    private static final long GIB = 1L << 30;
+
+    private StatusFixtures() {}
+
+    static ClusterStatus createCluster() {
+        List<NodeStatus> nodes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            nodes.add(
+                    createNode("coordinator-" + index, NodeStatus.NodeRole.COORDINATOR, NodeStatus.State.UP, null, 0));
+        }
+        for (int index = 0; index < 3; index++) {
+            nodes.add(createNode("log-" + index, NodeStatus.NodeRole.LOG, NodeStatus.State.UP, null, 0));
+        }
+        for (int index = 0; index < 150; index++) {
+            NodeStatus.State state =
+                    index == 37 ? NodeStatus.State.DOWN : index == 91 ? NodeStatus.State.EXCLUDED : NodeStatus.State.UP;
+            int usedSlotCount = state == NodeStatus.State.UP && index < 146 ? 4 : 0;
+            nodes.add(createNode(
+                    "worker-" + index, NodeStatus.NodeRole.WORKER, state, index == 91 ? MARKUP : null, usedSlotCount));
+        }
+        ShardStatus shard = new ShardStatus(
+                1, TopicKind.INPUT, "log-0", 1, true, List.of("log-0", "log-1"), List.of("log-0"), GIB, null);
+        return new ClusterStatus("cluster", "coordinator-0", "127.0.0.1:9092", 592, 16, 1, 0, nodes, List.of(shard));
+    }
+
+    static NodeStatus createNode(
+            String id, NodeStatus.NodeRole role, NodeStatus.State state, @Nullable String detail, int usedSlotCount) {
+        return new NodeStatus(
+                id,
+                role,
+                "127.0.0.1",
+                state,
+                state != NodeStatus.State.DOWN,
+                id.equals("coordinator-0"),
+                false,
+                detail,
+                4,
+                usedSlotCount,
+                usedSlotCount * GIB / 20,
+                GIB / 2,
+                9,
+                3,
+                40 * GIB,
+                100 * GIB,
+                2);
+    }
+
+    /** The counters grow with {@code elapsedS}. */
+    static JobStatus createJob(String name, long restartTimeMs, long elapsedS) {
+        long recordCount = 2_000_000 * (elapsedS + 1);
+        JobMetrics.Latency outputLatency = new JobMetrics.Latency(82, 110.0 + elapsedS % 7, 140);
+        JobMetrics metrics = new JobMetrics(
+                recordCount,
+                12,
+                0,
+                0,
+                3,
+                recordCount / 100,
+                2e6,
+                9000 + elapsedS % 5 * 1000,
+                75 + elapsedS % 9,
+                600_000_000,
+                30 * GIB,
+                0.14,
+                0.4,
+                25,
+                new JobMetrics.Latency(9, 21, 30),
+                outputLatency,
+                "worker-12");
+        List<JobStatus.Stage> stages = List.of(
+                new JobStatus.Stage(0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100),
+                new JobStatus.Stage(1, "window", "card_id", "card-counts", recordCount * 98 / 100),
+                new JobStatus.Stage(2, "window", "merchant_id", "merchant-counts", recordCount / 2));
+        return new JobStatus(
+                name,
+                JobState.RUNNING,
+                "",
+                2,
+                1000,
+                1_800_000_000_000L,
+                576,
+                144,
+                150,
+                75,
+                600,
+                0,
+                "authorizations",
+                stages,
+                List.of("worker-0"),
+                1,
+                List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", 640L)),
+                new JobStatus.WatermarkHolder(17, 1_800_000_000_000L, "worker-17", 4L),
+                metrics);
+    }
+}
