@@ -20,7 +20,7 @@ public interface PartitionService {
     /**
      * Appends one record batch of a producer to an input topic, and answers once a majority has synced it. The caller has
      * validated structure and checksum, and passes ownership of {@code batch}. The service checks the sequence number,
-     * and sets offset, append time, flags and checksum. Batches passed during one event loop task share a log entry.
+     * and sets offset, append time, flags and checksum. Batches passed during one event loop task share a write.
      *
      * @param connectionId identifies the producer if the batch has no producer id
      */

@@ -1,0 +1,169 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Gather;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and reads the batches that are visible when a call begins. Callbacks may run inside the call. They receive null
+ * if a file is damaged, which also requests its repair, or if the store has closed.
+ */
+public final class BatchReader {
+    /** Stored in every batch's leader epoch field, which the batch checksum does not cover. */
+    public static final int NO_LEADER_EPOCH = -1;
+
+    private static final int MAX_SEGMENTS_PER_READ = 512;
+
+    private final ShardFiles files;
+    private final ShardLog log;
+    private final ShardIndex index;
+
+    /** The receiver owns {@code data}. {@code lastBatch} is null if it is empty. */
+    public record Result(ByteBuf data, @Nullable StoredBatch lastBatch) {}
+
+    BatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
+        this.files = files;
+        this.log = log;
+        this.index = index;
+    }
+
+    public void readBatches(BatchQuery query, Consumer<@Nullable Result> callback) {
+        findBatches(query, batches -> {
+            if (batches == null) {
+                callback.accept(null);
+            } else if (batches.isEmpty()) {
+                callback.accept(new Result(Unpooled.EMPTY_BUFFER, null));
+            } else {
+                readData(batches, callback);
+            }
+        });
+    }
+
+    /** Finds the first batch with a timestamp of at least {@code timestampMs}; the list is empty if there is none. */
+    public void findFirstBatch(int slot, long timestampMs, Consumer<@Nullable List<StoredBatch>> callback) {
+        findBatches(BatchQuery.afterTimestamp(slot, Math.max(timestampMs, Long.MIN_VALUE + 1) - 1, 0), callback);
+    }
+
+    private void findBatches(BatchQuery query, Consumer<@Nullable List<StoredBatch>> callback) {
+        List<SegmentIndex> segments = selectSegments(query);
+        if (segments.isEmpty()) {
+            callback.accept(List.of());
+            return;
+        }
+        Gather<BatchRun> gather = new Gather<>(
+                segments.size(), run -> {}, runs -> callback.accept(runs == null ? null : selectBatches(query, runs)));
+        for (int runIndex = 0; runIndex < segments.size(); runIndex++) {
+            int resultIndex = runIndex;
+            SegmentIndex segment = segments.get(runIndex);
+            segment.readRun(files, query.slot(), run -> {
+                if (run == null) {
+                    log.reportDamage(segment.getBasePosition());
+                }
+                gather.complete(resultIndex, run);
+            });
+        }
+    }
+
+    /** The first segment may contribute as little as one batch, so its bytes do not count. */
+    private List<SegmentIndex> selectSegments(BatchQuery query) {
+        List<SegmentIndex> segments = index.getSegments();
+        int slot = query.slot();
+        int firstIndex = findFirstIndex(segments.size(), segmentIndex -> {
+            PartitionBounds bounds = segments.get(segmentIndex).getEndBounds();
+            return query.isReached(bounds.getEndOffset(slot), bounds.getMaxTimestampMs(slot));
+        });
+        List<SegmentIndex> selected = new ArrayList<>();
+        long byteCount = 0;
+        for (SegmentIndex segment : segments.subList(firstIndex, segments.size())) {
+            if (segment.getBatchCount(slot) == 0) {
+                continue;
+            }
+            byteCount += selected.isEmpty() ? 0 : segment.getByteCount(slot);
+            selected.add(segment);
+            if (byteCount >= query.maxBytes() || selected.size() == MAX_SEGMENTS_PER_READ) {
+                break;
+            }
+        }
+        return selected;
+    }
+
+    private static List<StoredBatch> selectBatches(BatchQuery query, List<BatchRun> runs) {
+        List<StoredBatch> batches = new ArrayList<>();
+        long byteCount = 0;
+        for (BatchRun run : runs) {
+            int firstIndex = findFirstIndex(run.batchCount(), batchIndex -> {
+                StoredBatch batch = run.getBatch(batchIndex);
+                return query.isReached(batch.endOffset(), batch.timestampMs());
+            });
+            for (int batchIndex = firstIndex; batchIndex < run.batchCount(); batchIndex++) {
+                StoredBatch batch = run.getBatch(batchIndex);
+                byteCount += batch.size();
+                if (batch.timestampMs() > query.maxTimestampMs()
+                        || (byteCount > query.maxBytes() && !batches.isEmpty())) {
+                    return batches;
+                }
+                batches.add(batch);
+            }
+        }
+        return batches;
+    }
+
+    /** Binary search for the first index that satisfies a monotonic condition; {@code count} if none does. */
+    private static int findFirstIndex(int count, IntPredicate condition) {
+        int low = 0;
+        int high = count;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (condition.test(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
+    }
+
+    private void readData(List<StoredBatch> batches, Consumer<@Nullable Result> callback) {
+        long[] positions = new long[batches.size()];
+        int[] sizes = new int[batches.size()];
+        Arrays.setAll(positions, batchIndex -> batches.get(batchIndex).position());
+        Arrays.setAll(sizes, batchIndex -> batches.get(batchIndex).size());
+        boolean cached = log.isCached(positions[0]);
+        log.readRanges(positions, sizes, data -> {
+            if (data == null) {
+                callback.accept(null);
+            } else if (cached || verifyBatches(batches, data)) {
+                callback.accept(new Result(data, batches.get(batches.size() - 1)));
+            } else {
+                data.release();
+                callback.accept(null);
+            }
+        });
+    }
+
+    /** Checks the batch checksum, and compares the fields before it with the index. */
+    private boolean verifyBatches(List<StoredBatch> batches, ByteBuf data) {
+        int start = data.readerIndex();
+        for (StoredBatch batch : batches) {
+            if (data.getLong(start + RecordBatches.BASE_OFFSET_OFFSET) != batch.baseOffset()
+                    || RecordBatches.getSize(data, start) != batch.size()
+                    || data.getInt(start + RecordBatches.LEADER_EPOCH_OFFSET) != NO_LEADER_EPOCH
+                    || data.getByte(start + RecordBatches.MAGIC_OFFSET) != RecordBatches.MAGIC
+                    || data.getInt(start + RecordBatches.CRC_OFFSET) != RecordBatches.computeCrc(data, start)) {
+                log.reportDamage(batch.position());
+                return false;
+            }
+            start += batch.size();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Envelope;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of one partition in one segment's index.
+ *
+ * @param fields four for each batch: position, size in the high half with record count in the low half, end offset and
+ *     timestamp
+ */
+record BatchRun(int slot, long[] fields, int batchCount) {
+    private static final int FIELD_COUNT = 4;
+
+    /** Stores {@code batch} at {@code index}, and returns {@code fields} or a larger copy. */
+    static long[] append(long[] fields, int index, StoredBatch batch) {
+        int start = index * FIELD_COUNT;
+        long[] result = start < fields.length ? fields : Arrays.copyOf(fields, Math.max(16 * FIELD_COUNT, start * 2));
+        result[start] = batch.position();
+        result[start + 1] = (long) batch.size() << Integer.SIZE | (batch.endOffset() - batch.baseOffset());
+        result[start + 2] = batch.endOffset();
+        result[start + 3] = batch.timestampMs();
+        return result;
+    }
+
+    static int getStoredBytes(int batchCount) {
+        return batchCount == 0 ? 0 : batchCount * FIELD_COUNT * Long.BYTES + Integer.BYTES;
+    }
+
+    /** Returns null if the checksum is wrong. */
+    static @Nullable BatchRun read(ByteBuf input, int slot, int batchCount) {
+        long[] fields = new long[batchCount * FIELD_COUNT];
+        int crc = Envelope.computeCrc(input, input.readerIndex(), fields.length * Long.BYTES);
+        Arrays.setAll(fields, index -> input.readLong());
+        return crc == input.readInt() ? new BatchRun(slot, fields, batchCount) : null;
+    }
+
+    void write(ByteBuf output) {
+        if (batchCount == 0) {
+            return;
+        }
+        int start = output.writerIndex();
+        for (int index = 0; index < batchCount * FIELD_COUNT; index++) {
+            output.writeLong(fields[index]);
+        }
+        output.writeInt(Envelope.computeCrc(output, start, output.writerIndex() - start));
+    }
+
+    StoredBatch getBatch(int index) {
+        int start = index * FIELD_COUNT;
+        int size = (int) (fields[start + 1] >>> Integer.SIZE);
+        long endOffset = fields[start + 2];
+        long baseOffset = endOffset - (fields[start + 1] & 0xFFFF_FFFFL);
+        return new StoredBatch(slot, fields[start], size, baseOffset, endOffset, fields[start + 3]);
+    }
+}

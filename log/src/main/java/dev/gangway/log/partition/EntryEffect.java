@@ -1,0 +1,21 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.protocol.log.LogEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What readers see once an entry is committed.
+ *
+ * @param batches the batches that the entry decides
+ * @param newSegment the empty index of the segment that the entry starts, if it does
+ */
+record EntryEffect(
+        long endPosition,
+        long clockMs,
+        long attempt,
+        long committedEpoch,
+        LogStart logStart,
+        List<StoredBatch> batches,
+        List<LogEvent> events,
+        @Nullable SegmentIndex newSegment) {}

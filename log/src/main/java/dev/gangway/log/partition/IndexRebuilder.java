@@ -1,0 +1,28 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Entries;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the index file of one segment from its entries. */
+public final class IndexRebuilder {
+    private final ShardState state = new ShardState();
+    private @Nullable SegmentIndex segment;
+
+    /** Consumes validated entries that continue the segment. */
+    public void addEntries(ByteBuf entries) {
+        while (entries.isReadable()) {
+            EntryEffect effect = state.apply(Entries.readEntry(entries));
+            if (segment == null) {
+                segment = effect.newSegment();
+            }
+            Objects.requireNonNull(segment).add(effect);
+        }
+    }
+
+    public ByteBuf encodeFile(ByteBufAllocator allocator) {
+        return Objects.requireNonNull(segment).encodeFile(allocator);
+    }
+}

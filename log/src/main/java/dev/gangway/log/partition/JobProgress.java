@@ -1,0 +1,93 @@
+package dev.gangway.log.partition;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The fenced attempt of a job shard, its committed epoch, and the batches of later epochs, at the end of the log. */
+public final class JobProgress {
+    private final Map<Integer, Long> nextSequenceByMember = new HashMap<>();
+    private List<UndecidedBatch> undecidedBatches = new ArrayList<>();
+    private long attempt;
+    private long committedEpoch;
+
+    private record UndecidedBatch(long epoch, StoredBatch batch) {}
+
+    public long getAttempt() {
+        return attempt;
+    }
+
+    public long getCommittedEpoch() {
+        return committedEpoch;
+    }
+
+    public long getNextSequence(int memberIndex) {
+        return nextSequenceByMember.getOrDefault(memberIndex, 0L);
+    }
+
+    /** The position of the oldest undecided batch, or {@code fallback}. */
+    long findOldestUndecidedPosition(long fallback) {
+        return undecidedBatches.isEmpty()
+                ? fallback
+                : undecidedBatches.get(0).batch.position();
+    }
+
+    void addBatches(ByteBuf body, long entryPosition, PartitionTable partitions) {
+        long epoch = body.readLong();
+        nextSequenceByMember.merge(body.readInt(), 1L, Long::sum);
+        for (int batchCount = body.readInt(); batchCount > 0; batchCount--) {
+            undecidedBatches.add(new UndecidedBatch(epoch, partitions.addBatch(body, entryPosition)));
+        }
+    }
+
+    /** Returns the batches that the commit decides, in log order. */
+    List<StoredBatch> commitEpoch(long epoch, PartitionTable partitions) {
+        committedEpoch = epoch;
+        List<StoredBatch> decidedBatches = new ArrayList<>();
+        List<UndecidedBatch> remainingBatches = new ArrayList<>();
+        for (UndecidedBatch undecided : undecidedBatches) {
+            if (undecided.epoch <= epoch) {
+                decidedBatches.add(partitions.decideBatch(undecided.batch));
+            } else {
+                remainingBatches.add(undecided);
+            }
+        }
+        undecidedBatches = remainingBatches;
+        return decidedBatches;
+    }
+
+    /** Commits the previous attempt up to {@code baseEpoch}, discards its other batches, and returns the committed ones. */
+    List<StoredBatch> fenceAttempt(long newAttempt, long baseEpoch, PartitionTable partitions) {
+        List<StoredBatch> decidedBatches = commitEpoch(baseEpoch, partitions);
+        undecidedBatches.clear();
+        partitions.discardUndecidedBatches();
+        nextSequenceByMember.clear();
+        attempt = newAttempt;
+        return decidedBatches;
+    }
+
+    static JobProgress read(ByteBuf input) {
+        JobProgress progress = new JobProgress();
+        progress.attempt = input.readLong();
+        progress.committedEpoch = input.readLong();
+        for (int memberCount = input.readInt(); memberCount > 0; memberCount--) {
+            progress.nextSequenceByMember.put(input.readInt(), input.readLong());
+        }
+        for (int batchCount = input.readInt(); batchCount > 0; batchCount--) {
+            progress.undecidedBatches.add(new UndecidedBatch(input.readLong(), StoredBatch.read(input)));
+        }
+        return progress;
+    }
+
+    void write(ByteBuf output) {
+        output.writeLong(attempt).writeLong(committedEpoch).writeInt(nextSequenceByMember.size());
+        nextSequenceByMember.forEach(
+                (member, sequence) -> output.writeInt(member).writeLong(sequence));
+        output.writeInt(undecidedBatches.size());
+        for (UndecidedBatch undecided : undecidedBatches) {
+            undecided.batch.write(output.writeLong(undecided.epoch));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Buffers;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** The end offset and the largest timestamp of each partition, by slot, at one position of the log. */
+public final class PartitionBounds {
+    private long[] endOffsets;
+    private long[] maxTimestamps;
+
+    PartitionBounds() {
+        this(new long[0], new long[0]);
+    }
+
+    private PartitionBounds(long[] endOffsets, long[] maxTimestamps) {
+        this.endOffsets = endOffsets;
+        this.maxTimestamps = maxTimestamps;
+    }
+
+    static PartitionBounds read(ByteBuf input) {
+        return new PartitionBounds(Buffers.readLongs(input), Buffers.readLongs(input));
+    }
+
+    void write(ByteBuf output) {
+        Buffers.writeLongs(output, endOffsets);
+        Buffers.writeLongs(output, maxTimestamps);
+    }
+
+    PartitionBounds copy() {
+        return new PartitionBounds(endOffsets.clone(), maxTimestamps.clone());
+    }
+
+    void add(StoredBatch batch) {
+        int slot = batch.slot();
+        if (batch.baseOffset() != getEndOffset(slot)) {
+            throw new IllegalStateException(
+                    "baseOffset=" + batch.baseOffset() + " must equal the partition's endOffset=" + getEndOffset(slot));
+        }
+        int oldLength = endOffsets.length;
+        if (slot >= oldLength) {
+            endOffsets = Arrays.copyOf(endOffsets, slot + 1);
+            maxTimestamps = Arrays.copyOf(maxTimestamps, slot + 1);
+            Arrays.fill(maxTimestamps, oldLength, slot + 1, Long.MIN_VALUE);
+        }
+        endOffsets[slot] = batch.endOffset();
+        maxTimestamps[slot] = batch.timestampMs();
+    }
+
+    public int getSlotCount() {
+        return endOffsets.length;
+    }
+
+    public long getEndOffset(int slot) {
+        return slot < endOffsets.length ? endOffsets[slot] : 0;
+    }
+
+    /** {@link Long#MIN_VALUE} if the partition has no batch. */
+    public long getMaxTimestampMs(int slot) {
+        return slot < maxTimestamps.length ? maxTimestamps[slot] : Long.MIN_VALUE;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.Arrays;
+
+/**
+ * The partitions of a shard at the end of its log. Each gets a slot, a dense number, with its first batch. A batch is
+ * decided once no fence can discard it.
+ */
+public final class PartitionTable {
+    /** The slot of a partition without a batch. It is above all others, so every lookup treats it as empty. */
+    public static final int NO_SLOT = Integer.MAX_VALUE;
+
+    private final LongObjectHashMap<Integer> slotByKey = new LongObjectHashMap<>();
+    private long[] keys = new long[0];
+    private long[] nextOffsets = new long[0];
+    private PartitionBounds decidedBounds = new PartitionBounds();
+
+    static PartitionTable read(ByteBuf input) {
+        PartitionTable table = new PartitionTable();
+        table.keys = Buffers.readLongs(input);
+        table.nextOffsets = Buffers.readLongs(input);
+        table.decidedBounds = PartitionBounds.read(input);
+        for (int slot = 0; slot < table.keys.length; slot++) {
+            table.slotByKey.put(table.keys[slot], Integer.valueOf(slot));
+        }
+        return table;
+    }
+
+    void write(ByteBuf output) {
+        Buffers.writeLongs(output, keys);
+        Buffers.writeLongs(output, nextOffsets);
+        decidedBounds.write(output);
+    }
+
+    /** An odd multiplier keeps keys unique, and spreads the partitions of consecutive topics over the hash table. */
+    public static long toKey(int topicId, int partition) {
+        return ((long) topicId << Integer.SIZE | partition) * 0x9E3779B97F4A7C15L;
+    }
+
+    public int findSlot(int topicId, int partition) {
+        Integer slot = slotByKey.get(toKey(topicId, partition));
+        return slot == null ? NO_SLOT : slot;
+    }
+
+    /** The offset that the partition's next batch gets. */
+    public long getNextOffset(int slot) {
+        return slot < nextOffsets.length ? nextOffsets[slot] : 0;
+    }
+
+    /** Consumes topic id, partition and record batch from {@code body}, whose index 0 is at {@code entryPosition}. */
+    StoredBatch addBatch(ByteBuf body, long entryPosition) {
+        int topicId = body.readInt();
+        int partition = body.readInt();
+        int slot = findSlot(topicId, partition);
+        if (slot == NO_SLOT) {
+            slot = keys.length;
+            keys = Arrays.copyOf(keys, slot + 1);
+            nextOffsets = Arrays.copyOf(nextOffsets, slot + 1);
+            keys[slot] = toKey(topicId, partition);
+            slotByKey.put(keys[slot], Integer.valueOf(slot));
+        }
+        int index = body.readerIndex();
+        int size = RecordBatches.getSize(body, index);
+        body.skipBytes(size);
+        long baseOffset = body.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
+        if (baseOffset != nextOffsets[slot]) {
+            throw new IllegalStateException("baseOffset=" + baseOffset + " must equal nextOffset=" + nextOffsets[slot]);
+        }
+        nextOffsets[slot] = baseOffset + body.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
+        long timestampMs = body.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
+        return new StoredBatch(slot, entryPosition + index, size, baseOffset, nextOffsets[slot], timestampMs);
+    }
+
+    /** Returns the batch with its partition's largest timestamp, which makes the index searchable by time. */
+    StoredBatch decideBatch(StoredBatch batch) {
+        long maxTimestampMs = decidedBounds.getMaxTimestampMs(batch.slot());
+        StoredBatch decided = batch.timestampMs() >= maxTimestampMs
+                ? batch
+                : new StoredBatch(
+                        batch.slot(),
+                        batch.position(),
+                        batch.size(),
+                        batch.baseOffset(),
+                        batch.endOffset(),
+                        maxTimestampMs);
+        decidedBounds.add(decided);
+        return decided;
+    }
+
+    void discardUndecidedBatches() {
+        Arrays.setAll(nextOffsets, decidedBounds::getEndOffset);
+    }
+
+    PartitionBounds copyDecidedBounds() {
+        return decidedBounds.copy();
+    }
+}

@@ -1,0 +1,203 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Envelope;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.log.LogEvent;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches and events that the entries of one segment decide.
+ *
+ * <p>The summary, 24 bytes for each partition, stays in memory. The runs, one for each partition with 32 bytes for each
+ * batch, are read from the index file once the segment is sealed and no longer recent.
+ *
+ * <p>File layout: the summary in an {@link Envelope}, then each non-empty run followed by its CRC-32C.
+ */
+public final class SegmentIndex {
+    private static final long[] NO_RUN = new long[0];
+    private static final int MAX_SUMMARY_BYTES = 1 << 28;
+
+    private final long basePosition;
+    private final long dataPosition;
+    private final PartitionBounds endBounds;
+    private final List<LogEvent> events = new ArrayList<>();
+    private int[] batchCounts = new int[0];
+    private int[] byteCounts = new int[0];
+    private long[][] runs = new long[0][];
+    private boolean runsInMemory = true;
+    private long endPosition;
+    private long endClockMs;
+    private long firstBatchClockMs = Long.MAX_VALUE;
+    private int summaryBytes;
+
+    SegmentIndex(long basePosition, long dataPosition, PartitionBounds bounds) {
+        this.basePosition = basePosition;
+        this.dataPosition = dataPosition;
+        endBounds = bounds;
+    }
+
+    void add(EntryEffect effect) {
+        for (StoredBatch batch : effect.batches()) {
+            int slot = batch.slot();
+            if (slot >= runs.length) {
+                growSlots(Math.max(slot + 1, endBounds.getSlotCount()));
+            }
+            runs[slot] = BatchRun.append(runs[slot], batchCounts[slot]++, batch);
+            byteCounts[slot] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[slot] + batch.size());
+            endBounds.add(batch);
+            firstBatchClockMs = Math.min(firstBatchClockMs, effect.clockMs());
+        }
+        if (!effect.events().isEmpty()) {
+            events.addAll(effect.events());
+        }
+        endPosition = effect.endPosition();
+        endClockMs = effect.clockMs();
+    }
+
+    private void growSlots(int slotCount) {
+        int oldCount = runs.length;
+        batchCounts = Arrays.copyOf(batchCounts, slotCount);
+        byteCounts = Arrays.copyOf(byteCounts, slotCount);
+        runs = Arrays.copyOf(runs, slotCount);
+        Arrays.fill(runs, oldCount, slotCount, NO_RUN);
+    }
+
+    /** Frees the runs of a segment whose index file is durable. */
+    void releaseRuns() {
+        runs = new long[0][];
+        runsInMemory = false;
+    }
+
+    /** Yields the non-empty run of {@code slot}, possibly inside the call, or null if the index file is damaged. */
+    void readRun(ShardFiles files, int slot, Consumer<@Nullable BatchRun> callback) {
+        int batchCount = batchCounts[slot];
+        if (runsInMemory) {
+            callback.accept(new BatchRun(slot, runs[slot], batchCount));
+            return;
+        }
+        long offset = summaryBytes;
+        for (int earlierSlot = 0; earlierSlot < slot; earlierSlot++) {
+            offset += BatchRun.getStoredBytes(batchCounts[earlierSlot]);
+        }
+        files.readIndex(basePosition, offset, BatchRun.getStoredBytes(batchCount), data -> {
+            BatchRun run = null;
+            if (data != null) {
+                run = BatchRun.read(data, slot, batchCount);
+                data.release();
+            }
+            callback.accept(run);
+        });
+    }
+
+    /** Encodes the index file. Its bytes depend only on the segment's entries, so a repair reproduces them. */
+    ByteBuf encodeFile(ByteBufAllocator allocator) {
+        ByteBuf output = allocator.buffer().writeZero(Envelope.HEADER_BYTES);
+        endBounds.write(output.writeLong(basePosition).writeLong(dataPosition));
+        output.writeLong(endPosition).writeLong(endClockMs);
+        int runBytes = 0;
+        for (int slot = 0; slot < endBounds.getSlotCount(); slot++) {
+            output.writeInt(getBatchCount(slot)).writeInt(getByteCount(slot));
+            runBytes += BatchRun.getStoredBytes(getBatchCount(slot));
+        }
+        output.writeInt(events.size());
+        for (LogEvent event : events) {
+            output.writeBoolean(event.kind() == LogEvent.Kind.OUTAGE);
+            output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.producerId());
+        }
+        Envelope.seal(output);
+        summaryBytes = output.writerIndex();
+        output.ensureWritable(runBytes);
+        for (int slot = 0; slot < runs.length; slot++) {
+            new BatchRun(slot, runs[slot], batchCounts[slot]).write(output);
+        }
+        return output;
+    }
+
+    /** Reads the summary from a segment's index file; yields null if the file is missing or damaged. */
+    static void readSummary(ShardFiles files, long base, Consumer<@Nullable SegmentIndex> callback) {
+        files.readIndex(base, 0, Integer.BYTES, prefix -> {
+            int size = 0;
+            if (prefix != null) {
+                size = prefix.readInt();
+                prefix.release();
+            }
+            if (size < Envelope.HEADER_BYTES || size > MAX_SUMMARY_BYTES) {
+                callback.accept(null);
+                return;
+            }
+            files.readIndex(base, 0, size, data -> {
+                SegmentIndex segment = null;
+                if (data != null) {
+                    segment = Envelope.isIntact(data, data.readerIndex()) ? decodeSummary(data) : null;
+                    data.release();
+                }
+                callback.accept(segment);
+            });
+        });
+    }
+
+    private static SegmentIndex decodeSummary(ByteBuf input) {
+        int summaryBytes = input.readableBytes();
+        input.skipBytes(Envelope.HEADER_BYTES);
+        SegmentIndex segment = new SegmentIndex(input.readLong(), input.readLong(), PartitionBounds.read(input));
+        segment.summaryBytes = summaryBytes;
+        segment.endPosition = input.readLong();
+        segment.endClockMs = input.readLong();
+        segment.growSlots(segment.endBounds.getSlotCount());
+        for (int slot = 0; slot < segment.batchCounts.length; slot++) {
+            segment.batchCounts[slot] = input.readInt();
+            segment.byteCounts[slot] = input.readInt();
+        }
+        for (int eventCount = input.readInt(); eventCount > 0; eventCount--) {
+            LogEvent.Kind kind = input.readBoolean() ? LogEvent.Kind.OUTAGE : LogEvent.Kind.PRODUCER_CLOSED;
+            segment.events.add(new LogEvent(kind, input.readLong(), input.readLong(), input.readLong()));
+        }
+        segment.releaseRuns();
+        return segment;
+    }
+
+    int getBatchCount(int slot) {
+        return slot < batchCounts.length ? batchCounts[slot] : 0;
+    }
+
+    int getByteCount(int slot) {
+        return slot < byteCounts.length ? byteCounts[slot] : 0;
+    }
+
+    List<LogEvent> getEvents() {
+        return events;
+    }
+
+    public long getBasePosition() {
+        return basePosition;
+    }
+
+    /** The first byte of the log that this index may refer to. */
+    public long getDataPosition() {
+        return dataPosition;
+    }
+
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    /** Covers the batches of this and all earlier segments. */
+    public PartitionBounds getEndBounds() {
+        return endBounds;
+    }
+
+    public long getEndClockMs() {
+        return endClockMs;
+    }
+
+    /** For the open segment, the clock at its first batch, or {@link Long#MAX_VALUE} if it has none. */
+    public long getFirstBatchClockMs() {
+        return firstBatchClockMs;
+    }
+}

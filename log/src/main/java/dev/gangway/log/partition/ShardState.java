@@ -1,0 +1,110 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.TermHistory;
+import dev.gangway.protocol.log.LogEvent;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The state at the end of a replica's log, committed or not: a deterministic function of its entries. The leader reads
+ * it to build the next entry. Readers use {@link ShardIndex} instead.
+ */
+public final class ShardState {
+    private TermHistory terms = TermHistory.EMPTY;
+    private PartitionTable partitions = new PartitionTable();
+    private ProducerTable producers = new ProducerTable();
+    private JobProgress job = new JobProgress();
+    private LogStart logStart = LogStart.createInitial();
+    private long clockMs;
+    private long endPosition = -1;
+
+    /** Applies the next entry, or any segment's first entry. */
+    EntryEffect apply(ByteBuf entry) {
+        long position = Entries.getPosition(entry);
+        ByteBuf body = entry.duplicate().readerIndex(Entries.HEADER_BYTES);
+        List<StoredBatch> batches = List.of();
+        List<LogEvent> events = List.of();
+        SegmentIndex newSegment = null;
+        switch (Entries.getType(entry)) {
+            case SEGMENT_START -> {
+                if (position != endPosition) {
+                    restoreSnapshot(body);
+                }
+                newSegment = new SegmentIndex(
+                        position, job.findOldestUndecidedPosition(position), partitions.copyDecidedBounds());
+            }
+            case INPUT_BATCH -> {
+                StoredBatch batch = partitions.decideBatch(partitions.addBatch(body, position));
+                producers.addBatch(batch, body, (int) (batch.position() - position));
+                batches = List.of(batch);
+            }
+            case EVENTS -> events = readEvents(body, Entries.getClockMs(entry));
+            case JOB_BATCHES -> job.addBatches(body, position, partitions);
+            case FENCE -> batches = job.fenceAttempt(body.readLong(), body.readLong(), partitions);
+            case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
+            case TRIM -> logStart = LogStart.read(body);
+            case CLOCK, JOIN -> {}
+        }
+        terms = terms.addEntry(Entries.getTerm(entry), position);
+        clockMs = Entries.getClockMs(entry);
+        endPosition = position + entry.readableBytes();
+        return new EntryEffect(
+                endPosition, clockMs, job.getAttempt(), job.getCommittedEpoch(), logStart, batches, events, newSegment);
+    }
+
+    private List<LogEvent> readEvents(ByteBuf body, long timeMs) {
+        List<LogEvent> events = new ArrayList<>();
+        if (body.readBoolean()) {
+            events.add(new LogEvent(LogEvent.Kind.OUTAGE, timeMs, clockMs, -1));
+        }
+        for (long producerId : Buffers.readLongs(body)) {
+            events.add(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, timeMs, timeMs, producerId));
+        }
+        return events;
+    }
+
+    /** Writes the body of a {@link EntryType#SEGMENT_START} entry. */
+    public void writeSnapshot(ByteBuf output) {
+        terms.write(output);
+        partitions.write(output);
+        producers.write(output);
+        job.write(output);
+        logStart.write(output);
+    }
+
+    private void restoreSnapshot(ByteBuf input) {
+        terms = TermHistory.read(input);
+        partitions = PartitionTable.read(input);
+        producers = ProducerTable.read(input);
+        job = JobProgress.read(input);
+        logStart = LogStart.read(input);
+    }
+
+    public TermHistory getTerms() {
+        return terms;
+    }
+
+    public PartitionTable getPartitions() {
+        return partitions;
+    }
+
+    public ProducerTable getProducers() {
+        return producers;
+    }
+
+    public JobProgress getJob() {
+        return job;
+    }
+
+    public LogStart getLogStart() {
+        return logStart;
+    }
+
+    /** The clock of the last entry; 0 until an entry has carried a time. */
+    public long getClockMs() {
+        return clockMs;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.runtime.Environment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's log with everything derived from it. An entry changes the {@link ShardState} when it is appended, and
+ * the {@link ShardIndex} when it is committed. A truncation replaces the whole store.
+ */
+public final class ShardStore {
+    private final ByteBufAllocator allocator;
+    private final ShardFiles files;
+    private final ShardLog log;
+    private final ShardState state = new ShardState();
+    private final ShardIndex index = new ShardIndex();
+    private final BatchReader reader;
+    private final Deque<EntryEffect> uncommittedEffects = new ArrayDeque<>();
+
+    /** Sealed segments without an index file, ascending. An index file implies a committed and synced segment. */
+    private final Deque<SegmentIndex> unwrittenSegments = new ArrayDeque<>();
+
+    private @Nullable SegmentIndex openSegment;
+    private @Nullable SegmentIndex lastWrittenSegment;
+    private long commitPosition;
+    private boolean writingIndex;
+
+    ShardStore(Environment environment, ShardFiles files, ShardLog.Listener listener) {
+        allocator = environment.network().getAllocator();
+        this.files = files;
+        log = new ShardLog(environment, files, listener);
+        reader = new BatchReader(files, log, index);
+    }
+
+    /** Takes ownership of a sealed entry that continues the log. */
+    public void append(ByteBuf entry) {
+        replay(entry);
+        log.append(entry);
+    }
+
+    /** Appends entries that were validated and continue the log. The caller keeps its reference. */
+    public void appendAll(ByteBuf entries) {
+        while (entries.isReadable()) {
+            append(Entries.readEntry(entries).retain());
+        }
+    }
+
+    /** Applies an entry without writing it. */
+    void replay(ByteBuf entry) {
+        uncommittedEffects.add(state.apply(entry));
+    }
+
+    /** Adds a segment from its index file, which proves that it and all earlier entries are committed. */
+    void restoreSealedSegment(SegmentIndex segment) {
+        commitThrough(Long.MAX_VALUE);
+        sealOpenSegment();
+        index.addSealedSegment(segment);
+        log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
+    }
+
+    /** Makes the entries that end at or before {@code position} visible. */
+    public void commitThrough(long position) {
+        while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
+            EntryEffect effect = uncommittedEffects.removeFirst();
+            if (effect.newSegment() != null) {
+                sealOpenSegment();
+                openSegment = effect.newSegment();
+            }
+            index.apply(effect);
+            commitPosition = effect.endPosition();
+        }
+    }
+
+    private void sealOpenSegment() {
+        if (openSegment != null) {
+            unwrittenSegments.add(openSegment);
+            openSegment = null;
+        }
+    }
+
+    /**
+     * Writes the index files that are due, and deletes the segments before the committed log start.
+     *
+     * @param retainedPosition nothing at or after it is deleted
+     */
+    public void maintainFiles(long retainedPosition) {
+        writeNextIndex();
+        long deletablePosition = Math.min(index.getLogStart().dataPosition(), retainedPosition);
+        SegmentIndex unwritten = unwrittenSegments.peek();
+        log.deleteBefore(
+                unwritten == null ? deletablePosition : Math.min(deletablePosition, unwritten.getBasePosition()));
+    }
+
+    private void writeNextIndex() {
+        SegmentIndex segment = unwrittenSegments.peek();
+        if (writingIndex || segment == null || segment.getEndPosition() > log.getSyncedPosition()) {
+            return;
+        }
+        writingIndex = true;
+        files.writeIndex(segment.getBasePosition(), segment.encodeFile(allocator), () -> {
+            writingIndex = false;
+            unwrittenSegments.removeFirst();
+            if (lastWrittenSegment != null) {
+                lastWrittenSegment.releaseRuns();
+            }
+            lastWrittenSegment = segment;
+            writeNextIndex();
+        });
+    }
+
+    /** Whether the segment that starts at {@code base} should have an index file. */
+    public boolean isIndexWritten(long base) {
+        SegmentIndex firstUnwritten = unwrittenSegments.isEmpty() ? openSegment : unwrittenSegments.getFirst();
+        return firstUnwritten != null && base < firstUnwritten.getBasePosition();
+    }
+
+    public void close() {
+        log.close();
+    }
+
+    public long getCommitPosition() {
+        return commitPosition;
+    }
+
+    public ShardLog getLog() {
+        return log;
+    }
+
+    public ShardState getState() {
+        return state;
+    }
+
+    public ShardIndex getIndex() {
+        return index;
+    }
+
+    public BatchReader getReader() {
+        return reader;
+    }
+}

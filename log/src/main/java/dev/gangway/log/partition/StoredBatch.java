@@ -1,0 +1,26 @@
+package dev.gangway.log.partition;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Where one record batch is stored.
+ *
+ * @param slot the partition's number in {@link PartitionTable}
+ * @param timestampMs once the batch is decided, the largest timestamp of it and all earlier batches of its partition
+ */
+public record StoredBatch(int slot, long position, int size, long baseOffset, long endOffset, long timestampMs) {
+    static StoredBatch read(ByteBuf input) {
+        return new StoredBatch(
+                input.readInt(),
+                input.readLong(),
+                input.readInt(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong());
+    }
+
+    void write(ByteBuf output) {
+        output.writeInt(slot).writeLong(position).writeInt(size);
+        output.writeLong(baseOffset).writeLong(endOffset).writeLong(timestampMs);
+    }
+}

@@ -1,0 +1,169 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's side of its session with one follower.
+ *
+ * <p>Steps: fence, receive a promise, wait for the election, truncate the follower if its log diverges, then stream
+ * entries without waiting for acknowledgements. A closed connection returns to the first step.
+ */
+final class FollowerLink implements PeerConnection.Listener {
+    static final int CHUNK_BYTES = 1 << 20;
+    static final long MAX_UNSYNCED_BYTES = 16 << 20;
+
+    private static final long KEEP_ALIVE_INTERVAL_MS = 250;
+
+    private final LocalNode node;
+    private final Leader leader;
+    private final ShardStore store;
+    private final String peerId;
+    private final PeerConnection connection;
+    private PeerMessage.@Nullable Promise promise;
+    private @Nullable Progress stream;
+    private long keepAliveNs;
+
+    /** The progress of an aligned follower. */
+    private static final class Progress {
+        long startPosition;
+        long nextPosition;
+        long syncedPosition;
+        long joinPosition;
+        long sentCommitPosition;
+        boolean reading;
+    }
+
+    FollowerLink(LocalNode node, Leader leader, ShardStore store, String peerId) {
+        this.node = node;
+        this.leader = leader;
+        this.store = store;
+        this.peerId = peerId;
+        connection = new PeerConnection(node, peerId, this);
+    }
+
+    void tick() {
+        connection.maintain();
+        if (Math.min(connection.getSilenceMs(), node.getElapsedMs(keepAliveNs)) >= KEEP_ALIVE_INTERVAL_MS) {
+            keepAliveNs = node.getNanoTime();
+            connection.send(new PeerMessage.KeepAlive());
+        }
+        if (stream != null && stream.sentCommitPosition < leader.getCommitPosition()) {
+            sendEntries(stream, Unpooled.EMPTY_BUFFER);
+        }
+        streamEntries();
+    }
+
+    @Override
+    public void onConnect() {
+        keepAliveNs = node.getNanoTime();
+        connection.send(new PeerMessage.Fence(
+                node.getTopology().clusterId(), leader.getShard().id(), leader.getTerm()));
+    }
+
+    @Override
+    public void onMessage(PeerMessage message, ByteBuf payload) {
+        if (message instanceof PeerMessage.Promise received && promise == null) {
+            promise = received;
+            leader.handlePromise(this);
+        } else if (!(message instanceof PeerMessage.Ack ack)) {
+            throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
+        } else if (stream != null) {
+            stream.syncedPosition = ack.syncedPosition();
+            streamEntries();
+            leader.advanceCommit();
+        }
+    }
+
+    @Override
+    public void onDisconnect() {
+        promise = null;
+        stream = null;
+    }
+
+    /** Truncates the follower, which then promises again, or starts the stream. Called once the leader is elected. */
+    void alignFollower() {
+        PeerMessage.Promise current = promise;
+        if (current == null) {
+            return;
+        }
+        long retainedEnd = current.log().findRetainedEnd(LogSummary.describe(store));
+        if (retainedEnd < current.log().endPosition()) {
+            promise = null;
+            connection.send(new PeerMessage.Truncate(retainedEnd));
+            return;
+        }
+        Progress started = new Progress();
+        started.startPosition = Math.max(retainedEnd, store.getLog().getStartPosition());
+        started.nextPosition = started.startPosition;
+        started.joinPosition = current.healthy() ? 0 : leader.appendJoin(current.incarnation());
+        stream = started;
+        connection.send(new PeerMessage.KeepAlive());
+    }
+
+    /** Sends entries, from the cache or the disk, while the follower has fewer than the limit unsynced. */
+    void streamEntries() {
+        Progress current = stream;
+        ShardLog log = store.getLog();
+        if (current == null
+                || current.reading
+                || current.nextPosition == log.getEndPosition()
+                || current.nextPosition - Math.max(current.startPosition, current.syncedPosition)
+                        >= MAX_UNSYNCED_BYTES) {
+            return;
+        }
+        if (current.nextPosition < log.getStartPosition()) {
+            connection.disconnect();
+            return;
+        }
+        current.reading = true;
+        log.readEntries(current.nextPosition, CHUNK_BYTES, entries -> {
+            current.reading = false;
+            if (stream != current || !entries.isReadable()) {
+                entries.release();
+                return;
+            }
+            current.nextPosition += entries.readableBytes();
+            sendEntries(current, entries);
+            streamEntries();
+        });
+    }
+
+    private void sendEntries(Progress current, ByteBuf entries) {
+        current.sentCommitPosition = leader.getCommitPosition();
+        connection.send(new PeerMessage.Replicate(current.sentCommitPosition, current.joinPosition), entries);
+    }
+
+    /** Null until the follower has promised. */
+    Quorum.@Nullable Voter getVoter() {
+        if (promise == null) {
+            return null;
+        }
+        if (stream == null) {
+            return new Quorum.Voter(peerId, promise.healthy(), 0);
+        }
+        boolean healthy = Math.min(leader.getCommitPosition(), stream.syncedPosition) >= stream.joinPosition;
+        return new Quorum.Voter(peerId, healthy, stream.syncedPosition);
+    }
+
+    @Nullable
+    LogSummary getPromisedLog() {
+        return promise == null ? null : promise.log();
+    }
+
+    String getPeerId() {
+        return peerId;
+    }
+
+    long getSilenceMs() {
+        return connection.getSilenceMs();
+    }
+
+    void close() {
+        connection.disconnect();
+    }
+}

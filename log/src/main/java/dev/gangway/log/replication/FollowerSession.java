@@ -1,0 +1,81 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+
+/** A replica's side of its session with the leader of one term. It lasts as long as the connection. */
+final class FollowerSession {
+    private final LocalNode node;
+    private final Replica replica;
+    private final Connection connection;
+    private long commitPosition;
+    private long joinPosition = Long.MAX_VALUE;
+
+    FollowerSession(LocalNode node, Replica replica, Connection connection) {
+        this.node = node;
+        this.replica = replica;
+        this.connection = connection;
+    }
+
+    void sendPromise(ShardStore store) {
+        send(new PeerMessage.Promise(node.getIncarnation(), replica.isHealthy(), LogSummary.describe(store)));
+    }
+
+    void handleMessage(PeerMessage message, ByteBuf payload) {
+        ShardStore store = replica.getStore();
+        if (message instanceof PeerMessage.KeepAlive) {
+            send(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
+        } else if (store != null && message instanceof PeerMessage.Truncate truncate) {
+            replica.reload(truncate.position());
+        } else if (store != null && message instanceof PeerMessage.Replicate replicate) {
+            appendEntries(store, payload);
+            commitPosition = replicate.commitPosition();
+            joinPosition = replicate.joinPosition();
+            store.commitThrough(commitPosition);
+            checkRecovery(store);
+        } else {
+            throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
+        }
+    }
+
+    private static void appendEntries(ShardStore store, ByteBuf entries) {
+        if (!entries.isReadable()) {
+            return;
+        }
+        ShardLog log = store.getLog();
+        long position = log.isEmpty() ? Entries.peekPosition(entries) : log.getEndPosition();
+        if (Entries.measureValidPrefix(entries, position) != entries.readableBytes()
+                || (log.isEmpty() && Entries.getType(entries.slice()) != EntryType.SEGMENT_START)) {
+            throw new MalformedFrameException("replicated entries are damaged or do not start at position=" + position);
+        }
+        store.appendAll(entries);
+    }
+
+    void acknowledgeSync(ShardStore store) {
+        send(new PeerMessage.Ack(store.getLog().getSyncedPosition()));
+        checkRecovery(store);
+    }
+
+    private void checkRecovery(ShardStore store) {
+        if (Math.min(commitPosition, store.getLog().getSyncedPosition()) >= joinPosition) {
+            replica.markHealthy();
+        }
+    }
+
+    long getCommitPosition() {
+        return commitPosition;
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    private void send(PeerMessage message) {
+        connection.send(PeerMessage.CODEC.encode(node.getAllocator(), message));
+    }
+}

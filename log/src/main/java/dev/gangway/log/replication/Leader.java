@@ -1,0 +1,322 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.ShardInfo;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads one shard for one term. Transitions: FENCING to ADOPTING to STARTING to ELECTED, ADOPTING being optional, and
+ * each of them to CLOSED.
+ *
+ * <ol>
+ *   <li>Fence a {@link Quorum}.
+ *   <li>Adopt the most complete of its logs.
+ *   <li>Append an entry of the own term. Nothing is committed before it is.
+ *   <li>Write each entry locally and to the followers at the same time, and commit what a quorum has synced.
+ * </ol>
+ */
+public final class Leader {
+    private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+    /** After this time without a majority, clients are sent away so that they look for another leader. */
+    private static final long QUORUM_TIMEOUT_MS = 2_000;
+
+    private enum Phase {
+        FENCING,
+        ADOPTING,
+        STARTING,
+        ELECTED,
+        CLOSED
+    }
+
+    /** Told once whether the awaited entries were committed. If not, the term has ended, and they may still commit. */
+    public interface CommitCallback {
+        void onResult(boolean committed);
+    }
+
+    private record CommitWaiter(long position, long sinceNs, CommitCallback callback) {}
+
+    private final LocalNode node;
+    private final Replica replica;
+    private final ShardStore store;
+    private final long term;
+    private final long createdNs;
+    private final List<FollowerLink> links = new ArrayList<>();
+    private final Deque<CommitWaiter> waiters = new ArrayDeque<>();
+    private Phase phase = Phase.FENCING;
+    private @Nullable LogAdoption adoption;
+    private long termStartPosition;
+    private long commitPosition;
+    private long rollPosition;
+    private boolean flushScheduled;
+
+    Leader(LocalNode node, Replica replica, ShardStore store, long term) {
+        this.node = node;
+        this.replica = replica;
+        this.store = store;
+        this.term = term;
+        createdNs = node.getNanoTime();
+        for (String peerId : replica.getPeerIds()) {
+            links.add(new FollowerLink(node, this, store, peerId));
+        }
+    }
+
+    void tick() {
+        links.forEach(FollowerLink::tick);
+        if (adoption != null) {
+            adoption.tick();
+        }
+        checkElection();
+        advanceCommit();
+    }
+
+    void handlePromise(FollowerLink link) {
+        if (phase == Phase.STARTING || phase == Phase.ELECTED) {
+            link.alignFollower();
+        } else {
+            checkElection();
+        }
+    }
+
+    void handleSync() {
+        if (adoption != null) {
+            adoption.continueCopy();
+        } else {
+            advanceCommit();
+        }
+    }
+
+    private void checkElection() {
+        if (phase != Phase.FENCING || !Quorum.canElect(getShard(), collectVoters())) {
+            return;
+        }
+        LogSummary ownLog = LogSummary.describe(store);
+        LogSummary bestLog = ownLog;
+        String bestPeerId = null;
+        for (FollowerLink link : links) {
+            LogSummary promisedLog = link.getPromisedLog();
+            if (promisedLog != null && LogSummary.BY_COMPLETENESS.compare(promisedLog, bestLog) > 0) {
+                bestLog = promisedLog;
+                bestPeerId = link.getPeerId();
+            }
+        }
+        if (bestPeerId == null) {
+            startTerm();
+        } else if (ownLog.findRetainedEnd(bestLog) < ownLog.endPosition()) {
+            replica.reload(ownLog.findRetainedEnd(bestLog));
+        } else {
+            adoptLog(bestPeerId, bestLog);
+        }
+    }
+
+    private void adoptLog(String peerId, LogSummary source) {
+        phase = Phase.ADOPTING;
+        adoption = new LogAdoption(
+                store, source, new EntryFetcher(node, getShard().id(), peerId), new LogAdoption.Listener() {
+                    @Override
+                    public void onAdopted() {
+                        closeAdoption();
+                        startTerm();
+                    }
+
+                    @Override
+                    public void onAdoptionFailed() {
+                        replica.endTerm();
+                    }
+                });
+        adoption.continueCopy();
+    }
+
+    private void closeAdoption() {
+        if (adoption != null) {
+            adoption.close();
+            adoption = null;
+        }
+    }
+
+    private void startTerm() {
+        phase = Phase.STARTING;
+        ShardLog log = store.getLog();
+        if (!log.isEmpty()) {
+            rollPosition = log.findSegmentBase(log.getEndPosition()) + replica.getSegmentBytes();
+        }
+        termStartPosition = append(allocateEntry(EntryType.CLOCK, 0));
+        links.forEach(FollowerLink::alignFollower);
+    }
+
+    long appendJoin(long incarnation) {
+        return append(allocateEntry(EntryType.JOIN, Long.BYTES).writeLong(incarnation));
+    }
+
+    public ByteBuf allocateEntry(EntryType type, int bodyBytes) {
+        return Entries.allocate(node.getAllocator(), type, bodyBytes);
+    }
+
+    /** Appends an entry that leaves the shard's clock as it is. */
+    public long append(ByteBuf entry) {
+        return append(entry, store.getState().getClockMs());
+    }
+
+    /** Takes ownership of {@code entry}, and returns its end position. Entries of one loop task share a write. */
+    public long append(ByteBuf entry, long clockMs) {
+        if (store.getLog().getEndPosition() >= rollPosition) {
+            rollSegment();
+        }
+        return sealAndAppend(entry, clockMs);
+    }
+
+    /** Starts a new segment on every replica. */
+    public void rollSegment() {
+        ByteBuf entry = allocateEntry(EntryType.SEGMENT_START, 4096);
+        store.getState().writeSnapshot(entry);
+        rollPosition = sealAndAppend(entry, store.getState().getClockMs()) + replica.getSegmentBytes();
+    }
+
+    private long sealAndAppend(ByteBuf entry, long clockMs) {
+        if (phase != Phase.STARTING && phase != Phase.ELECTED) {
+            throw new IllegalStateException(
+                    "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
+        }
+        Entries.seal(entry, store.getLog().getEndPosition(), term, clockMs);
+        store.append(entry);
+        if (!flushScheduled) {
+            flushScheduled = true;
+            node.getLoop().execute(this::flushEntries);
+        }
+        return store.getLog().getEndPosition();
+    }
+
+    private void flushEntries() {
+        flushScheduled = false;
+        // The oldest waiter measures how long replication has stalled.
+        awaitCommit(committed -> {});
+        links.forEach(FollowerLink::streamEntries);
+    }
+
+    /** Waits for every entry appended so far. Callbacks run in order, possibly inside the call. */
+    public void awaitCommit(CommitCallback callback) {
+        long position = store.getLog().getEndPosition();
+        if (phase == Phase.CLOSED || (position <= commitPosition && waiters.isEmpty())) {
+            callback.onResult(phase != Phase.CLOSED);
+        } else {
+            waiters.add(new CommitWaiter(position, node.getNanoTime(), callback));
+        }
+    }
+
+    /** Proves, by committing an entry, that no later leader had committed anything when this call began. */
+    public void confirmLeadership(CommitCallback callback) {
+        if (phase == Phase.ELECTED) {
+            append(allocateEntry(EntryType.CLOCK, 0));
+        }
+        awaitCommit(callback);
+    }
+
+    void advanceCommit() {
+        if (phase != Phase.STARTING && phase != Phase.ELECTED) {
+            return;
+        }
+        long position = Quorum.findSyncedPosition(getShard(), collectVoters());
+        if (position > commitPosition && position >= termStartPosition) {
+            commitPosition = position;
+            store.commitThrough(position);
+            phase = Phase.ELECTED;
+            while (!waiters.isEmpty() && waiters.getFirst().position <= position) {
+                waiters.removeFirst().callback.onResult(true);
+            }
+            replica.notifyChange();
+        }
+        if (phase == Phase.ELECTED && store.getLog().getSyncedPosition() >= termStartPosition) {
+            replica.markHealthy();
+        }
+    }
+
+    private List<Quorum.Voter> collectVoters() {
+        List<Quorum.Voter> voters = new ArrayList<>(links.size() + 1);
+        voters.add(new Quorum.Voter(
+                node.getId(), replica.isHealthy(), store.getLog().getSyncedPosition()));
+        for (FollowerLink link : links) {
+            Quorum.Voter voter = link.getVoter();
+            if (voter != null) {
+                voters.add(voter);
+            }
+        }
+        return voters;
+    }
+
+    void close() {
+        phase = Phase.CLOSED;
+        closeAdoption();
+        links.forEach(FollowerLink::close);
+        while (!waiters.isEmpty()) {
+            waiters.removeFirst().callback.onResult(false);
+        }
+    }
+
+    /** Whether the index shows every entry that any earlier leader has committed. */
+    public boolean isElected() {
+        return phase == Phase.ELECTED;
+    }
+
+    /** Whether the leader is elected, hears a majority and commits. */
+    public boolean isResponsive() {
+        int responsiveCount = 1;
+        for (FollowerLink link : links) {
+            responsiveCount += link.getSilenceMs() < QUORUM_TIMEOUT_MS ? 1 : 0;
+        }
+        return isElected() && responsiveCount >= Quorum.getMajority(getShard()) && getStalledMs() < QUORUM_TIMEOUT_MS;
+    }
+
+    /** Whether the entries that only memory holds are within their limit. */
+    public boolean hasCapacity() {
+        ShardLog log = store.getLog();
+        return log.getEndPosition() - Math.min(commitPosition, log.getSyncedPosition()) < MAX_UNCOMMITTED_BYTES;
+    }
+
+    public boolean hasUncommittedEntries() {
+        return commitPosition < store.getLog().getEndPosition();
+    }
+
+    /** How long the election, or the oldest uncommitted entry, has waited. */
+    public long getStalledMs() {
+        if (!isElected()) {
+            return node.getElapsedMs(createdNs);
+        }
+        return waiters.isEmpty() ? 0 : node.getElapsedMs(waiters.getFirst().sinceNs);
+    }
+
+    /** What a stalled leader waits for. */
+    String describeWait() {
+        List<Quorum.Voter> voters = collectVoters();
+        if (phase == Phase.ADOPTING) {
+            return "copying the most complete log";
+        } else if (Quorum.canElect(getShard(), voters)) {
+            return "waiting for a quorum to sync";
+        }
+        return "no majority of healthy replicas; waiting for "
+                + String.join(", ", Quorum.findMissingReplicas(getShard(), voters));
+    }
+
+    public ShardStore getStore() {
+        return store;
+    }
+
+    ShardInfo getShard() {
+        return replica.getShard();
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    long getCommitPosition() {
+        return commitPosition;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** This log node's identity and event loop, and the newest topology that it knows. */
+public final class LocalNode {
+    private final String id;
+    private final long incarnation;
+    private final Environment environment;
+    private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
+
+    public LocalNode(String id, Environment environment) {
+        this.id = id;
+        this.environment = environment;
+        incarnation = environment.loop().getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public long getIncarnation() {
+        return incarnation;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public EventLoop getLoop() {
+        return environment.loop();
+    }
+
+    public ByteBufAllocator getAllocator() {
+        return environment.network().getAllocator();
+    }
+
+    public long getNanoTime() {
+        return environment.loop().getNanoTime();
+    }
+
+    public long getElapsedMs(long sinceNs) {
+        return TimeUnit.NANOSECONDS.toMillis(getNanoTime() - sinceNs);
+    }
+
+    /** Empty, with version -1, until the first assignment. */
+    public LogTopology getTopology() {
+        return topology;
+    }
+
+    public void setTopology(LogTopology topology) {
+        this.topology = topology;
+    }
+
+    @Nullable
+    Address findAddress(String nodeId) {
+        for (LogNodeInfo node : topology.nodes()) {
+            if (node.id().equals(nodeId)) {
+                return node.address();
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.ShardLog;
+
+/** Copies the end of the most complete log of a quorum to the new leader, whose log is a prefix of it. */
+final class LogAdoption {
+    private final ShardStore store;
+    private final LogSummary source;
+    private final EntryFetcher fetcher;
+    private final Listener listener;
+    private boolean fetching;
+
+    interface Listener {
+        void onAdopted();
+
+        void onAdoptionFailed();
+    }
+
+    LogAdoption(ShardStore store, LogSummary source, EntryFetcher fetcher, Listener listener) {
+        this.store = store;
+        this.source = source;
+        this.fetcher = fetcher;
+        this.listener = listener;
+    }
+
+    /** Called at the start and after each sync. */
+    void continueCopy() {
+        ShardLog log = store.getLog();
+        if (fetching || log.getUnsyncedBytes() > FollowerLink.MAX_UNSYNCED_BYTES) {
+            return;
+        }
+        if (log.getEndPosition() == source.endPosition()) {
+            listener.onAdopted();
+            return;
+        }
+        fetching = true;
+        long position = log.isEmpty() ? source.startPosition() : log.getEndPosition();
+        fetcher.fetchEntries(position, source.endPosition(), source.terms(), entries -> {
+            fetching = false;
+            if (entries.isReadable()) {
+                store.appendAll(entries);
+                store.commitThrough(source.commitPosition());
+                continueCopy();
+            } else {
+                listener.onAdoptionFailed();
+            }
+        });
+    }
+
+    void tick() {
+        fetcher.tick();
+    }
+
+    void close() {
+        fetcher.close();
+    }
+}

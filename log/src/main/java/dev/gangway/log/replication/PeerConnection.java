@@ -1,0 +1,96 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/** An outbound connection to another log node that reconnects after a close or a long silence. */
+final class PeerConnection implements Connection.Listener {
+    private static final long SILENCE_TIMEOUT_MS = 1_500;
+    private static final long FAST_RECONNECT_PERIOD_MS = 1_000;
+    private static final long SLOW_RECONNECT_INTERVAL_MS = 200;
+
+    private final LocalNode node;
+    private final String peerId;
+    private final Listener listener;
+    private @Nullable Connection connection;
+    private long connectNs;
+    private long lastMessageNs;
+
+    interface Listener {
+        /** A new connection accepts messages, though the peer may never answer. */
+        void onConnect();
+
+        /** {@code payload} is released after the call. */
+        void onMessage(PeerMessage message, ByteBuf payload);
+
+        void onDisconnect();
+    }
+
+    PeerConnection(LocalNode node, String peerId, Listener listener) {
+        this.node = node;
+        this.peerId = peerId;
+        this.listener = listener;
+        connectNs = node.getNanoTime();
+        lastMessageNs = connectNs;
+    }
+
+    /** Connects or times out; called on every tick. */
+    void maintain() {
+        long silenceMs = getSilenceMs();
+        long ageMs = node.getElapsedMs(connectNs);
+        if (connection != null && Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS) {
+            disconnect();
+            return;
+        }
+        if (connection != null || (silenceMs > FAST_RECONNECT_PERIOD_MS && ageMs < SLOW_RECONNECT_INTERVAL_MS)) {
+            return;
+        }
+        Address address = node.findAddress(peerId);
+        if (address != null) {
+            connectNs = node.getNanoTime();
+            connection = node.getEnvironment().network().connect(address, this);
+            listener.onConnect();
+        }
+    }
+
+    void send(PeerMessage message) {
+        send(message, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** Takes ownership of {@code payload}. */
+    void send(PeerMessage message, ByteBuf payload) {
+        if (connection == null) {
+            payload.release();
+        } else {
+            connection.send(message.encode(node.getAllocator(), payload));
+        }
+    }
+
+    /** The time since the peer's last message, or since this object was created. */
+    long getSilenceMs() {
+        return node.getElapsedMs(lastMessageNs);
+    }
+
+    /** The next {@link #maintain} connects again. */
+    void disconnect() {
+        if (connection != null) {
+            connection.close();
+            onClose();
+        }
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+        lastMessageNs = node.getNanoTime();
+        listener.onMessage(PeerMessage.CODEC.decode(frame), frame);
+    }
+
+    @Override
+    public void onClose() {
+        connection = null;
+        listener.onDisconnect();
+    }
+}

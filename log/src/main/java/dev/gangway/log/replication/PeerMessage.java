@@ -1,0 +1,80 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.wire.MessageCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+
+/**
+ * Messages between log nodes. The first message of a connection gives it one of three purposes: a leader's session with
+ * one follower of one shard ({@link Fence}), copying entries ({@link ReadEntries}), or monitoring ({@link Ping}).
+ */
+public sealed interface PeerMessage {
+    /** Above every version of the workers' protocol, which shares the port. */
+    int VERSION = 128;
+
+    MessageCodec<PeerMessage> CODEC = new MessageCodec<>(
+            VERSION,
+            List.of(
+                    Fence.class,
+                    Promise.class,
+                    Truncate.class,
+                    Replicate.class,
+                    KeepAlive.class,
+                    Ack.class,
+                    ReadEntries.class,
+                    EntryData.class,
+                    Ping.class,
+                    Pong.class));
+
+    /** Opens a session. A replica that is not loaded, or has promised a higher term, closes the connection. */
+    record Fence(String clusterId, int shardId, long term) implements PeerMessage {}
+
+    /** The replica accepts no entry of an older leader any more. It ends the session if it stops being healthy. */
+    record Promise(long incarnation, boolean healthy, LogSummary log) implements PeerMessage {}
+
+    /** Removes the entries from {@code position} on. Answered by another {@link Promise}. */
+    record Truncate(long position) implements PeerMessage {}
+
+    /**
+     * The payload holds zero or more entries that continue the follower's log.
+     *
+     * @param joinPosition a recovering follower is healthy once this position is committed and it has synced it
+     */
+    record Replicate(long commitPosition, long joinPosition) implements PeerMessage {}
+
+    /** Answered by an {@link Ack}. */
+    record KeepAlive() implements PeerMessage {}
+
+    record Ack(long syncedPosition) implements PeerMessage {}
+
+    record ReadEntries(String clusterId, int shardId, long position) implements PeerMessage {}
+
+    /** The payload holds entries from the requested position, or nothing if the replica cannot read them. */
+    record EntryData() implements PeerMessage {}
+
+    record Ping(long sentNs) implements PeerMessage {}
+
+    /**
+     * A node's status.
+     *
+     * @param availableShardIds the input shards that it leads and that accept producers' batches
+     * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
+     *     link is not taken for an outage
+     */
+    record Pong(long pingSentNs, long wallClockMs, int[] availableShardIds, int[] relayedShardIds, SpaceReport space)
+            implements PeerMessage {}
+
+    /** Takes ownership of {@code payload}. */
+    default ByteBuf encode(ByteBufAllocator allocator, ByteBuf payload) {
+        ByteBuf header = CODEC.encode(allocator, this);
+        if (!payload.isReadable()) {
+            payload.release();
+            return header;
+        }
+        return allocator
+                .compositeBuffer(Integer.MAX_VALUE)
+                .addComponent(true, header)
+                .addFlattenedComponents(true, payload);
+    }
+}

@@ -1,0 +1,93 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Pings every other log node on each tick, and keeps its newest status. */
+public final class PeerMonitor {
+    private static final long UNREACHABLE_MS = 500;
+
+    private final LocalNode node;
+    private final BiConsumer<String, PeerMessage.Pong> listener;
+    private final Map<String, Peer> peers = new TreeMap<>();
+
+    private final class Peer implements PeerConnection.Listener {
+        final String id;
+        final PeerConnection connection;
+
+        @Nullable
+        SpaceReport space;
+
+        Peer(String id) {
+            this.id = id;
+            connection = new PeerConnection(node, id, this);
+        }
+
+        @Override
+        public void onConnect() {}
+
+        @Override
+        public void onMessage(PeerMessage message, ByteBuf payload) {
+            if (!(message instanceof PeerMessage.Pong pong)) {
+                throw new MalformedFrameException(
+                        "unexpected " + message.getClass().getSimpleName());
+            }
+            space = pong.space();
+            listener.accept(id, pong);
+        }
+
+        @Override
+        public void onDisconnect() {}
+    }
+
+    /** {@code listener} receives each answer with the id of its sender. */
+    public PeerMonitor(LocalNode node, BiConsumer<String, PeerMessage.Pong> listener) {
+        this.node = node;
+        this.listener = listener;
+    }
+
+    /** Follows the nodes of the current topology. */
+    public void updatePeers() {
+        for (Peer peer : List.copyOf(peers.values())) {
+            if (node.findAddress(peer.id) == null) {
+                peer.connection.disconnect();
+                peers.remove(peer.id);
+            }
+        }
+        for (LogNodeInfo info : node.getTopology().nodes()) {
+            if (!info.id().equals(node.getId()) && !peers.containsKey(info.id())) {
+                Peer peer = new Peer(info.id());
+                peers.put(peer.id, peer);
+                sendPing(peer);
+            }
+        }
+    }
+
+    public void tick() {
+        peers.values().forEach(this::sendPing);
+    }
+
+    private void sendPing(Peer peer) {
+        peer.connection.maintain();
+        peer.connection.send(new PeerMessage.Ping(node.getNanoTime()));
+    }
+
+    public List<String> findUnreachablePeers() {
+        return peers.values().stream()
+                .filter(peer -> peer.connection.getSilenceMs() > UNREACHABLE_MS)
+                .map(peer -> peer.id)
+                .toList();
+    }
+
+    /** Null unless the peer is reachable. */
+    public @Nullable SpaceReport findSpace(String peerId) {
+        Peer peer = peers.get(peerId);
+        return peer == null || peer.connection.getSilenceMs() > UNREACHABLE_MS ? null : peer.space;
+    }
+}

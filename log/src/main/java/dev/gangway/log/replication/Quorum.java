@@ -1,0 +1,46 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The sets of replicas that may elect a leader or commit an entry. A recovering replica may have lost what it
+ * acknowledged, so it counts only when every replica takes part.
+ */
+final class Quorum {
+    private Quorum() {}
+
+    /** A replica that has promised the leader's term. */
+    record Voter(String nodeId, boolean healthy, long syncedPosition) {}
+
+    static int getMajority(ShardInfo shard) {
+        return shard.replicas().size() / 2 + 1;
+    }
+
+    /** Whether {@code voters} are a majority of healthy replicas, or all replicas that are not abandoned. */
+    static boolean canElect(ShardInfo shard, List<Voter> voters) {
+        return voters.stream().filter(Voter::healthy).count() >= getMajority(shard)
+                || findMissingReplicas(shard, voters).isEmpty();
+    }
+
+    static List<String> findMissingReplicas(ShardInfo shard, List<Voter> voters) {
+        List<String> missing = new ArrayList<>(shard.replicas());
+        missing.removeAll(shard.abandonedReplicas());
+        voters.forEach(voter -> missing.remove(voter.nodeId));
+        return missing;
+    }
+
+    /** The largest position that a majority has synced, and that a quorum which can elect has synced too. */
+    static long findSyncedPosition(ShardInfo shard, List<Voter> voters) {
+        List<Voter> sorted = new ArrayList<>(voters);
+        sorted.sort(Comparator.comparingLong(Voter::syncedPosition).reversed());
+        for (int voterCount = getMajority(shard); voterCount <= sorted.size(); voterCount++) {
+            if (canElect(shard, sorted.subList(0, voterCount))) {
+                return sorted.get(voterCount - 1).syncedPosition;
+            }
+        }
+        return 0;
+    }
+}

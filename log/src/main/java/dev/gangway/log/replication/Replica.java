@@ -1,0 +1,334 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.partition.ShardLoader;
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.runtime.Connection;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's replica of one shard: loading, failed, following or leading, and either healthy or recovering.
+ *
+ * <p>A term is a leader epoch in the high bits with an election count in the low bits, so the appointed leader can
+ * repeat an election without the coordinator, and no two elections share a term. The promised term is not stored: a
+ * replica that restarts is recovering, and votes only together with all others.
+ */
+public final class Replica implements ShardLog.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final int ELECTION_COUNT_BITS = 28;
+    private static final long RETRY_DELAY_MS = 1_000;
+    private static final long REPORTED_STALL_MS = 500;
+
+    private final LocalNode node;
+    private final ShardFiles files;
+    private final Runnable changeListener;
+    private ShardInfo shard;
+    private long segmentBytes;
+    private boolean healthy;
+    private long promisedTerm;
+    private @Nullable ShardLoader loader;
+    private @Nullable ShardStore store;
+    private @Nullable Leader leader;
+    private @Nullable FollowerSession session;
+    private @Nullable SegmentRepair repair;
+    private long repairStartNs;
+    private @Nullable String diskError;
+    private long unloadedNs;
+
+    /**
+     * Creates a replica that does nothing until {@link #start}.
+     *
+     * @param healthy whether this process has held the replica since the shard was created
+     * @param changeListener runs after a commit of the leader, and after a change of role or health
+     */
+    public Replica(
+            LocalNode node,
+            ShardInfo shard,
+            ShardFiles files,
+            long segmentBytes,
+            boolean healthy,
+            Runnable changeListener) {
+        this.node = node;
+        this.shard = shard;
+        this.files = files;
+        this.segmentBytes = segmentBytes;
+        this.healthy = healthy;
+        this.changeListener = changeListener;
+        promisedTerm = shard.leaderEpoch() << ELECTION_COUNT_BITS;
+    }
+
+    public void start() {
+        files.setErrorHandler(this::handleDiskError);
+        reload(Long.MAX_VALUE);
+    }
+
+    public void assign(ShardInfo newShard) {
+        boolean newEpoch = newShard.leaderEpoch() > shard.leaderEpoch();
+        shard = newShard;
+        if (newEpoch) {
+            promiseTerm(shard.leaderEpoch() << ELECTION_COUNT_BITS);
+            startElection();
+        }
+    }
+
+    public void tick() {
+        if (diskError != null && loader == null && node.getElapsedMs(unloadedNs) >= RETRY_DELAY_MS) {
+            reload(Long.MAX_VALUE);
+        }
+        if (leader == null) {
+            startElection();
+        } else {
+            leader.tick();
+        }
+        if (repair != null) {
+            repair.tick();
+        }
+        if (store != null) {
+            store.maintainFiles(repair == null || repair.isFinished() ? Long.MAX_VALUE : repair.getBase());
+        }
+    }
+
+    private void promiseTerm(long term) {
+        if (term > promisedTerm) {
+            promisedTerm = term;
+            closeSession();
+            endTerm();
+        }
+    }
+
+    private void startElection() {
+        if (store != null
+                && leader == null
+                && shard.leader().equals(node.getId())
+                && shard.leaderIncarnation() == node.getIncarnation()
+                && promisedTerm >>> ELECTION_COUNT_BITS == shard.leaderEpoch()) {
+            closeSession();
+            leader = new Leader(node, this, store, ++promisedTerm);
+            leader.tick();
+        }
+    }
+
+    /** Stops leading. If this node is still appointed, the next tick starts another election. */
+    void endTerm() {
+        Leader ended = leader;
+        leader = null;
+        if (ended != null) {
+            ended.close();
+            notifyChange();
+        }
+    }
+
+    /** Returns null if the replica cannot promise {@code term}. */
+    @Nullable
+    FollowerSession acceptFence(long term, Connection connection) {
+        ShardStore loadedStore = store;
+        if (loadedStore == null || term < promisedTerm) {
+            return null;
+        }
+        promiseTerm(term);
+        closeSession();
+        session = new FollowerSession(node, this, connection);
+        session.sendPromise(loadedStore);
+        return session;
+    }
+
+    private void closeSession() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+    }
+
+    /** Rebuilds the store from the files, without the entries from {@code limit} on. */
+    void reload(long limit) {
+        long acknowledgedPosition =
+                store == null ? 0 : Math.min(limit, store.getLog().getSyncedPosition());
+        unload();
+        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, loadedStore -> {
+            loader = null;
+            diskError = null;
+            store = loadedStore;
+            if (loadedStore.getLog().getEndPosition() < acknowledgedPosition) {
+                markRecovering();
+            }
+            long lastTerm = loadedStore.getState().getTerms().findLastTerm();
+            promiseTerm(lastTerm);
+            if (session != null) {
+                session.sendPromise(loadedStore);
+            }
+            startElection();
+            notifyChange();
+        });
+        loader = newLoader;
+        files.drain(() -> newLoader.load(limit));
+    }
+
+    private void unload() {
+        endTerm();
+        if (loader != null) {
+            loader.cancel();
+            loader = null;
+        }
+        if (repair != null) {
+            repair.close();
+            repair = null;
+        }
+        if (store != null) {
+            store.close();
+            store = null;
+        }
+        unloadedNs = node.getNanoTime();
+    }
+
+    private void handleDiskError(IOException error) {
+        if (diskError == null) {
+            LOGGER.error(
+                    "Disk error in shardId={}; retrying in {} ms: {}", shard.id(), RETRY_DELAY_MS, error.toString());
+        }
+        diskError = error.toString();
+        markRecovering();
+        unload();
+        notifyChange();
+    }
+
+    /** The caller then drains the files. */
+    public void close() {
+        closeSession();
+        unload();
+    }
+
+    /** The leader may count the session's promise as a healthy one, so the session ends. */
+    private void markRecovering() {
+        healthy = false;
+        closeSession();
+    }
+
+    void markHealthy() {
+        if (!healthy) {
+            healthy = true;
+            LOGGER.info("Replica of shardId={} has recovered", shard.id());
+            notifyChange();
+        }
+    }
+
+    @Override
+    public void onSynced() {
+        if (leader != null) {
+            leader.handleSync();
+        } else if (session != null && store != null) {
+            session.acknowledgeSync(store);
+        }
+    }
+
+    @Override
+    public void onDamagedSegment(long base) {
+        boolean busy = repair != null
+                && (!repair.isFinished()
+                        || (repair.getBase() == base && node.getElapsedMs(repairStartNs) < RETRY_DELAY_MS));
+        if (!busy && store != null) {
+            repairStartNs = node.getNanoTime();
+            repair = new SegmentRepair(node, shard.id(), getPeerIds(), files, store, base);
+            repair.start();
+        }
+    }
+
+    void notifyChange() {
+        changeListener.run();
+    }
+
+    /** Whether the state or the committed fence differs from {@code report}. */
+    public boolean hasChangedSince(@Nullable ShardReport report) {
+        return report == null
+                || report.state() != getState()
+                || (leader != null
+                        && leader.isElected()
+                        && report.fencedAttempt()
+                                != leader.getStore().getIndex().getAttempt());
+    }
+
+    private ShardReport.State getState() {
+        if (diskError != null) {
+            return ShardReport.State.FAILED;
+        } else if (!healthy) {
+            return ShardReport.State.RECOVERING;
+        }
+        return leader != null && leader.isElected() ? ShardReport.State.LEADING : ShardReport.State.FOLLOWING;
+    }
+
+    public ShardReport createReport() {
+        long diskStalledMs = store == null
+                ? node.getElapsedMs(unloadedNs)
+                : TimeUnit.NANOSECONDS.toMillis(store.getLog().getWriteDurationNs());
+        ShardIndex index =
+                leader != null && leader.isElected() ? leader.getStore().getIndex() : null;
+        return new ShardReport(
+                shard.id(),
+                promisedTerm >>> ELECTION_COUNT_BITS,
+                getState(),
+                Math.max(diskStalledMs, leader == null ? 0 : leader.getStalledMs()),
+                index == null ? 0 : index.getAttempt(),
+                index == null ? 0 : index.getCommittedEpoch(),
+                getSizeBytes(),
+                describeProblem(diskStalledMs));
+    }
+
+    private @Nullable String describeProblem(long diskStalledMs) {
+        if (diskError != null) {
+            return diskError;
+        } else if (store == null) {
+            return "loading from disk";
+        } else if (diskStalledMs >= REPORTED_STALL_MS) {
+            return "a disk write has not finished";
+        } else if (leader != null && leader.getStalledMs() >= REPORTED_STALL_MS) {
+            return leader.describeWait();
+        } else if (!healthy) {
+            long commitPosition = session == null ? 0 : session.getCommitPosition();
+            long missingBytes = commitPosition - store.getLog().getSyncedPosition();
+            return missingBytes > 0 ? "copying " + missingBytes + " bytes from the leader" : "waiting for a quorum";
+        }
+        return repair == null ? null : repair.getFailure();
+    }
+
+    /** Takes effect at the next segment. */
+    public void setSegmentBytes(long segmentBytes) {
+        this.segmentBytes = segmentBytes;
+    }
+
+    long getSegmentBytes() {
+        return segmentBytes;
+    }
+
+    public long getSizeBytes() {
+        return store == null ? files.getSizeBytes() : store.getLog().getSizeBytes();
+    }
+
+    public ShardInfo getShard() {
+        return shard;
+    }
+
+    /** Null while the replica is loading or failed. */
+    public @Nullable ShardStore getStore() {
+        return store;
+    }
+
+    public @Nullable Leader getLeader() {
+        return leader;
+    }
+
+    List<String> getPeerIds() {
+        return shard.replicas().stream().filter(id -> !id.equals(node.getId())).toList();
+    }
+
+    boolean isHealthy() {
+        return healthy;
+    }
+}

@@ -1,0 +1,69 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.BatchQuery;
+import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.partition.StoredBatch;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import java.util.List;
+
+/** A worker's changelog read. It waits until the attempt's fence and the epoch are visible. */
+record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responder responder)
+        implements WaitingRequests.Request {
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+    @Override
+    public boolean tryComplete() {
+        Leader leader = shard.getServingLeader();
+        if (leader == null) {
+            if (shard.isBecomingLeader()) {
+                return false;
+            }
+            reject();
+            return true;
+        }
+        ShardIndex index = leader.getStore().getIndex();
+        if (index.getAttempt() < request.attempt() || index.getCommittedEpoch() < request.epoch()) {
+            return false;
+        }
+        readBatches(leader.getStore());
+        return true;
+    }
+
+    private void readBatches(ShardStore store) {
+        int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partition());
+        long deletedThroughMs = store.getIndex().getLogStart().bounds().getMaxTimestampMs(slot);
+        if (deletedThroughMs > request.afterTimestampMs()) {
+            responder.sendFailure(
+                    LogResponse.Code.OUT_OF_RANGE,
+                    "changelog partition=" + request.partition() + " is deleted through timestampMs=" + deletedThroughMs
+                            + ", above afterTimestampMs=" + request.afterTimestampMs());
+            return;
+        }
+        long endOffset = store.getIndex().getEndOffset(slot);
+        BatchQuery query = BatchQuery.afterTimestamp(
+                slot, request.afterTimestampMs(), Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
+        store.getReader().readBatches(query, result -> {
+            if (result == null) {
+                responder.sendReadFailure(request.shardId());
+                return;
+            }
+            StoredBatch lastBatch = result.lastBatch();
+            boolean complete = lastBatch == null || lastBatch.endOffset() == endOffset;
+            responder.send(new LogResponse.Changelog(request.requestId(), complete), List.of(result.data()));
+        });
+    }
+
+    @Override
+    public void reject() {
+        responder.sendRetry("this node does not serve shardId=" + request.shardId() + " for attempt="
+                + request.attempt() + " and epoch=" + request.epoch());
+    }
+
+    @Override
+    public int getPayloadBytes() {
+        return 0;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** The Kafka endpoint's requests that the coordinator has not answered yet. */
+final class CoordinatorRequests {
+    private static final long TIMEOUT_MS = 5_000;
+    private static final int MAX_REQUEST_COUNT = 10_000;
+
+    private final LocalNode node;
+    private final CoordinatorSession session;
+    private final NavigableMap<Long, PendingRequest> requestsById = new TreeMap<>();
+    private long nextRequestId;
+
+    private record PendingRequest(long sentNs, Consumer<CoordinatorMessage.Reply> callback) {}
+
+    CoordinatorRequests(LocalNode node, CoordinatorSession session) {
+        this.node = node;
+        this.session = session;
+        nextRequestId = node.getLoop().getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    }
+
+    void send(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
+        if (requestsById.size() == MAX_REQUEST_COUNT) {
+            failOldest("too many requests wait for the coordinator");
+        }
+        long requestId = nextRequestId++;
+        requestsById.put(requestId, new PendingRequest(node.getNanoTime(), callback));
+        session.send(requestFactory.apply(requestId));
+    }
+
+    void complete(CoordinatorMessage.Reply reply) {
+        PendingRequest request = requestsById.remove(reply.requestId());
+        if (request != null) {
+            request.callback.accept(reply);
+        }
+    }
+
+    /** Fails the requests of an earlier connection, which get no reply. */
+    void failAll() {
+        long endRequestId = nextRequestId;
+        while (requestsById.lowerKey(endRequestId) != null) {
+            failOldest("the connection to the coordinator has closed");
+        }
+    }
+
+    void expireRequests() {
+        while (!requestsById.isEmpty()
+                && node.getElapsedMs(requestsById.firstEntry().getValue().sentNs) >= TIMEOUT_MS) {
+            failOldest("the coordinator has not answered within " + TIMEOUT_MS + " ms");
+        }
+    }
+
+    private void failOldest(String detail) {
+        complete(new CoordinatorMessage.Reply(
+                requestsById.firstKey(), CoordinatorMessage.Reply.Status.UNAVAILABLE, detail, List.of()));
+    }
+}

@@ -1,0 +1,111 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.PeerHandler;
+import dev.gangway.log.replication.PeerMessage;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.runtime.Connection;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one connection to the node's internal port: a worker's requests, or another log node's messages. */
+final class InboundConnection implements Connection.Listener {
+    /** A worker that does not read its responses gets no more data. */
+    private static final long MAX_PENDING_BYTES = 128 << 20;
+
+    private final LocalNode node;
+    private final Connection connection;
+    private final ShardRegistry shards;
+    private final PeerHandler peerHandler;
+
+    InboundConnection(LocalNode node, Connection connection, ShardRegistry shards) {
+        this.node = node;
+        this.connection = connection;
+        this.shards = shards;
+        peerHandler = new PeerHandler(node, connection, shards);
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+        if (frame.isReadable() && frame.getUnsignedByte(frame.readerIndex()) >= PeerMessage.VERSION) {
+            peerHandler.onFrame(frame);
+            return;
+        }
+        LogRequest request = LogRequest.CODEC.decode(frame);
+        Responder responder = new Responder(node.getAllocator(), connection, request.requestId());
+        if (request instanceof LogRequest.Append append) {
+            handleAppend(append, frame, responder);
+        } else if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
+            responder.sendRetry("the connection has more than " + MAX_PENDING_BYTES + " unsent bytes");
+        } else if (request instanceof LogRequest.FetchInput fetch) {
+            handleFetchInput(fetch, responder);
+        } else if (request instanceof LogRequest.FetchChangelog fetch) {
+            handleFetchChangelog(fetch, responder);
+        } else if (request instanceof LogRequest.ResolveOffsets resolve) {
+            handleResolveOffsets(resolve, responder);
+        }
+    }
+
+    private void handleAppend(LogRequest.Append request, ByteBuf payload, Responder responder) {
+        JobWriter.validatePayload(request, payload);
+        Shard shard = shards.findShard(request.shardId());
+        if (shard == null) {
+            responder.sendNotLeader(request.shardId());
+        } else {
+            shard.getWaitingRequests().submit(new AppendRequest(shard, request, payload.retainedSlice(), responder));
+        }
+    }
+
+    private void handleFetchChangelog(LogRequest.FetchChangelog request, Responder responder) {
+        Shard shard = shards.findShard(request.shardId());
+        if (shard == null || !shard.hasPartition(request.topicId(), request.partition())) {
+            responder.sendNotLeader(request.shardId());
+        } else {
+            shard.getWaitingRequests().submit(new ChangelogRequest(shard, request, responder));
+        }
+    }
+
+    private void handleFetchInput(LogRequest.FetchInput request, Responder responder) {
+        Shard shard = findInputShard(request.shardId(), request.topologyVersion());
+        Leader leader = shard == null ? null : shard.getServingLeader();
+        if (shard == null
+                || leader == null
+                || !request.positions().stream()
+                        .allMatch(position -> shard.hasPartition(request.topicId(), position.partition()))) {
+            responder.sendNotLeader(request.shardId());
+            return;
+        }
+        Objects.requireNonNull(shard.getInputWriter()).recordFetch();
+        InputRequests.fetchInput(leader, request, responder);
+    }
+
+    private void handleResolveOffsets(LogRequest.ResolveOffsets request, Responder responder) {
+        Shard shard = findInputShard(request.shardId(), request.topologyVersion());
+        Leader leader = shard == null ? null : shard.getServingLeader();
+        if (shard == null
+                || leader == null
+                || !Arrays.stream(request.partitions())
+                        .allMatch(partition -> shard.hasPartition(request.topicId(), partition))) {
+            responder.sendNotLeader(request.shardId());
+            return;
+        }
+        InputRequests.resolveOffsets(leader, request, responder);
+    }
+
+    private @Nullable Shard findInputShard(int shardId, long topologyVersion) {
+        Shard shard = shards.findShard(shardId);
+        return shard != null
+                        && shard.getInputWriter() != null
+                        && node.getTopology().version() >= topologyVersion
+                ? shard
+                : null;
+    }
+
+    @Override
+    public void onClose() {
+        peerHandler.onClose();
+    }
+}

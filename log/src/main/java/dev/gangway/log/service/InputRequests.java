@@ -1,0 +1,161 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.BatchQuery;
+import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.partition.StoredBatch;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.storage.Gather;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the workers' reads of an input shard from its serving leader. */
+final class InputRequests {
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+    private static final int MAX_EVENTS_PER_PARTITION = 256;
+
+    private record PartitionData(LogResponse.InputPartition description, ByteBuf batches) {}
+
+    private InputRequests() {}
+
+    static void fetchInput(Leader leader, LogRequest.FetchInput request, Responder responder) {
+        ShardStore store = leader.getStore();
+        ShardIndex index = store.getIndex();
+        for (LogRequest.InputPosition position : request.positions()) {
+            int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
+            if (position.offset() < index.getStartOffset(slot) || position.offset() > index.getEndOffset(slot)) {
+                reportOutOfRange(leader, request.shardId(), position, slot, responder);
+                return;
+            } else if (position.clockMs() > index.getClockMs()) {
+                responder.sendRetry("clockMs=" + position.clockMs() + " is ahead of the shard's clock");
+                return;
+            }
+        }
+        int partitionCount = request.positions().size();
+        if (partitionCount == 0) {
+            responder.send(new LogResponse.Input(request.requestId(), List.of()));
+            return;
+        }
+        Gather<PartitionData> gather = new Gather<>(partitionCount, data -> data.batches.release(), partitions -> {
+            if (partitions == null) {
+                responder.sendReadFailure(request.shardId());
+            } else {
+                sendInput(partitions, responder);
+            }
+        });
+        for (int positionIndex = 0; positionIndex < partitionCount; positionIndex++) {
+            int resultIndex = positionIndex;
+            readPartition(
+                    store,
+                    request.topicId(),
+                    request.positions().get(positionIndex),
+                    MAX_RESPONSE_BYTES / partitionCount,
+                    data -> gather.complete(resultIndex, data));
+        }
+    }
+
+    private static void sendInput(List<PartitionData> partitions, Responder responder) {
+        List<LogResponse.InputPartition> descriptions = new ArrayList<>(partitions.size());
+        List<ByteBuf> payloads = new ArrayList<>(partitions.size());
+        for (PartitionData partition : partitions) {
+            descriptions.add(partition.description);
+            payloads.add(partition.batches);
+        }
+        responder.send(new LogResponse.Input(responder.requestId(), descriptions), payloads);
+    }
+
+    /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */
+    private static void reportOutOfRange(
+            Leader leader, int shardId, LogRequest.InputPosition position, int slot, Responder responder) {
+        leader.confirmLeadership(confirmed -> {
+            long startOffset = leader.getStore().getIndex().getStartOffset(slot);
+            long endOffset = leader.getStore().getIndex().getEndOffset(slot);
+            if (confirmed && (position.offset() < startOffset || position.offset() > endOffset)) {
+                responder.sendFailure(
+                        LogResponse.Code.OUT_OF_RANGE,
+                        "offset=" + position.offset() + " of partition=" + position.partition()
+                                + " is outside the retained offsets " + startOffset + " to " + endOffset);
+            } else {
+                responder.sendNotLeader(shardId);
+            }
+        });
+    }
+
+    private static void readPartition(
+            ShardStore store,
+            int topicId,
+            LogRequest.InputPosition position,
+            int maxBytes,
+            Consumer<@Nullable PartitionData> callback) {
+        ShardIndex index = store.getIndex();
+        int slot = store.getState().getPartitions().findSlot(topicId, position.partition());
+        long endOffset = index.getEndOffset(slot);
+        long maxClockMs = index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION);
+        List<LogEvent> events = index.findEvents(position.clockMs(), maxClockMs);
+        BatchQuery query = new BatchQuery(
+                slot, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));
+        store.getReader().readBatches(query, result -> {
+            if (result == null) {
+                callback.accept(null);
+                return;
+            }
+            StoredBatch lastBatch = result.lastBatch();
+            // Without a batch, the next one is absent or after maxClockMs.
+            long clockMs =
+                    lastBatch == null || lastBatch.endOffset() == endOffset ? maxClockMs : lastBatch.timestampMs();
+            List<LogEvent> passedEvents = events.isEmpty()
+                    ? events
+                    : events.stream().filter(event -> event.timeMs() <= clockMs).toList();
+            callback.accept(new PartitionData(
+                    new LogResponse.InputPartition(
+                            position.partition(), result.data().readableBytes(), clockMs, endOffset, passedEvents),
+                    result.data()));
+        });
+    }
+
+    /** The offsets fix what a job reads, so they come from a confirmed leader, after every earlier trim. */
+    static void resolveOffsets(Leader leader, LogRequest.ResolveOffsets request, Responder responder) {
+        if (request.partitions().length == 0) {
+            responder.send(new LogResponse.Offsets(request.requestId(), new long[0], new long[0]));
+            return;
+        }
+        leader.confirmLeadership(confirmed -> {
+            if (confirmed) {
+                findOffsets(leader.getStore(), request, responder);
+            } else {
+                responder.sendNotLeader(request.shardId());
+            }
+        });
+    }
+
+    private static void findOffsets(ShardStore store, LogRequest.ResolveOffsets request, Responder responder) {
+        long[] endOffsets = new long[request.partitions().length];
+        Gather<List<StoredBatch>> gather = new Gather<>(endOffsets.length, batches -> {}, results -> {
+            if (results == null) {
+                responder.sendReadFailure(request.shardId());
+                return;
+            }
+            long[] offsets = new long[endOffsets.length];
+            Arrays.setAll(
+                    offsets,
+                    index -> results.get(index).isEmpty()
+                            ? endOffsets[index]
+                            : results.get(index).get(0).baseOffset());
+            responder.send(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
+        });
+        for (int index = 0; index < endOffsets.length; index++) {
+            int resultIndex = index;
+            int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partitions()[index]);
+            endOffsets[index] = store.getIndex().getEndOffset(slot);
+            store.getReader()
+                    .findFirstBatch(slot, request.timestampMs(), batches -> gather.complete(resultIndex, batches));
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.BatchReader;
+import dev.gangway.log.partition.ProducerTable;
+import dev.gangway.log.partition.ShardState;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.log.storage.EntryType;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Builds the entries of an input shard during one term: producers' batches, clock entries and log events.
+ *
+ * <p>Invariant: the clock advances only in {@link #advanceClock}, which first writes the events that are due. So an
+ * event's time is above that of every earlier entry, and no reader sees a time inside an outage before its event.
+ */
+final class InputWriter {
+    private static final long CLOCK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long READER_TIMEOUT_MS = 250;
+    private static final long OUTAGE_REPEAT_MS = 100;
+
+    private final LocalNode node;
+    private final Leader leader;
+    private final ShardState state;
+    private final int topicId;
+    private final MedianClock clock;
+    private final OutageDetector outages;
+    private final ProducerActivity activity;
+    private final List<Long> closedProducerIds = new ArrayList<>();
+    private boolean outageDue = true;
+    private long seenDisruptionCount;
+    private long lastOutageNs;
+    private long lastFetchNs;
+    private long lastAdvanceNs;
+    private boolean clockTimerRunning;
+
+    InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId) {
+        node = services.node();
+        clock = services.clock();
+        outages = services.outages();
+        this.leader = leader;
+        state = leader.getStore().getState();
+        topicId = topic.id();
+        activity = new ProducerActivity(topic, shardId);
+        lastOutageNs = node.getNanoTime();
+        lastAdvanceNs = lastOutageNs - CLOCK_INTERVAL_NS;
+    }
+
+    /** Does not release {@code batch}. */
+    void produce(long connectionId, int partition, ByteBuf batch, Consumer<PartitionService.ProduceResult> callback) {
+        int slot = state.getPartitions().findSlot(topicId, partition);
+        ProducerTable.SequenceCheck check = state.getProducers().checkSequence(slot, batch, batch.readerIndex());
+        switch (check.verdict()) {
+            case OUT_OF_ORDER -> callback.accept(createRefusal(PartitionService.Status.OUT_OF_ORDER_SEQUENCE));
+            case STALE_EPOCH -> callback.accept(createRefusal(PartitionService.Status.STALE_PRODUCER_EPOCH));
+            case DUPLICATE -> acknowledgeBatch(check.baseOffset(), check.appendTimeMs(), callback);
+            case NEXT -> {
+                long baseOffset = state.getPartitions().getNextOffset(slot);
+                acknowledgeBatch(baseOffset, appendBatch(connectionId, partition, baseOffset, batch), callback);
+            }
+        }
+    }
+
+    static PartitionService.ProduceResult createRefusal(PartitionService.Status status) {
+        return new PartitionService.ProduceResult(status, -1, -1);
+    }
+
+    private void acknowledgeBatch(long baseOffset, long timeMs, Consumer<PartitionService.ProduceResult> callback) {
+        leader.awaitCommit(committed -> callback.accept(
+                committed
+                        ? new PartitionService.ProduceResult(PartitionService.Status.OK, baseOffset, timeMs)
+                        : createRefusal(PartitionService.Status.NOT_LEADER)));
+    }
+
+    /** Returns the append time. */
+    private long appendBatch(long connectionId, int partition, long baseOffset, ByteBuf batch) {
+        long timeMs = advanceClock();
+        ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCH, 2 * Integer.BYTES + batch.readableBytes());
+        int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
+        entry.writeBytes(batch, batch.readerIndex(), batch.readableBytes());
+        if (!ProducerTable.hasSequence(entry, index)) {
+            entry.setLong(index + RecordBatches.PRODUCER_ID_OFFSET, createProducerId(connectionId));
+            entry.setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, -1);
+        }
+        long producerId = entry.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
+        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.ALL_PARTITIONS_FLAG)
+                | RecordBatches.LOG_APPEND_TIME_FLAG;
+        if (activity.recordAppend(producerId, connectionId, partition, timeMs)) {
+            attributes |= RecordBatches.ALL_PARTITIONS_FLAG;
+        }
+        entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
+        entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
+        entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
+        entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
+        entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));
+        leader.append(entry, timeMs);
+        return timeMs;
+    }
+
+    /** The identity of a producer without an id. The random incarnation separates nodes and restarts. */
+    private long createProducerId(long connectionId) {
+        return ((node.getIncarnation() + connectionId) & Long.MAX_VALUE) | 1L << 62;
+    }
+
+    void closeConnection(long connectionId) {
+        closedProducerIds.addAll(activity.removeProducers(connectionId));
+    }
+
+    /** Returns the time of the next entry. */
+    private long advanceClock() {
+        long previousMs = state.getClockMs();
+        long timeMs = clock.getTimeMs();
+        if (timeMs <= previousMs) {
+            return previousMs;
+        }
+        // A new shard has had no producer to delay.
+        boolean outage = checkOutage() && previousMs != 0;
+        if (outage || !closedProducerIds.isEmpty()) {
+            ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64).writeBoolean(outage);
+            Buffers.writeLongs(
+                    entry, closedProducerIds.stream().mapToLong(Long::longValue).toArray());
+            closedProducerIds.clear();
+            leader.append(entry, timeMs);
+        }
+        lastAdvanceNs = node.getNanoTime();
+        if (outageDue) {
+            outageDue = false;
+            lastOutageNs = lastAdvanceNs;
+        }
+        return timeMs;
+    }
+
+    private boolean checkOutage() {
+        boolean repeatDue = node.getElapsedMs(lastOutageNs) >= OUTAGE_REPEAT_MS;
+        outageDue |= seenDisruptionCount != outages.getDisruptionCount()
+                || (repeatDue && (outages.isPaused() || outages.isOutage(topicId)));
+        seenDisruptionCount = outages.getDisruptionCount();
+        return outageDue;
+    }
+
+    /** Writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
+    void tick() {
+        if ((checkOutage() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
+            advanceClock();
+        }
+        activity.removeIdleProducers(state.getClockMs());
+    }
+
+    /** Keeps the clock entries running for a while. */
+    void recordFetch() {
+        lastFetchNs = node.getNanoTime();
+        if (!clockTimerRunning) {
+            writeClockEntries();
+        }
+    }
+
+    private void writeClockEntries() {
+        clockTimerRunning = leader.isElected() && node.getElapsedMs(lastFetchNs) < READER_TIMEOUT_MS;
+        if (!clockTimerRunning) {
+            return;
+        }
+        if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= CLOCK_INTERVAL_NS) {
+            long timeMs = advanceClock();
+            if (timeMs > state.getClockMs()) {
+                leader.append(leader.allocateEntry(EntryType.CLOCK, 0), timeMs);
+            }
+        }
+        long delayNs = CLOCK_INTERVAL_NS - (node.getNanoTime() - lastAdvanceNs);
+        node.getLoop().schedule(Math.max(CLOCK_INTERVAL_NS / 4, delayNs), this::writeClockEntries);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.BatchReader;
+import dev.gangway.log.partition.PartitionTable;
+import dev.gangway.log.partition.ShardState;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+
+/** Builds the entries of a job's shard during one term: workers' batches, fences and epoch commits. */
+final class JobWriter {
+    private static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
+
+    private final Leader leader;
+    private final ShardState state;
+    private final MedianClock clock;
+
+    JobWriter(Leader leader, MedianClock clock) {
+        this.leader = leader;
+        this.clock = clock;
+        state = leader.getStore().getState();
+    }
+
+    /** Replicates the coordinator's decisions. Readers see their effect only then, so every later leader has it. */
+    void applyCommit(JobCommit commit) {
+        if (commit.attempt() > state.getJob().getAttempt()) {
+            append(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES)
+                    .writeLong(commit.attempt())
+                    .writeLong(commit.baseEpoch()));
+        }
+        if (commit.attempt() == state.getJob().getAttempt()
+                && commit.committedEpoch() > state.getJob().getCommittedEpoch()) {
+            append(leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()));
+        }
+    }
+
+    /** Appends the validated batches of the fenced attempt's next sequence. Does not release {@code payload}. */
+    void appendBatches(LogRequest.Append request, ByteBuf payload) {
+        int batchCount = request.partitions().length;
+        ByteBuf entry = leader.allocateEntry(
+                EntryType.JOB_BATCHES, 2 * Long.BYTES + batchCount * BATCH_PREFIX_BYTES + payload.readableBytes());
+        entry.writeLong(request.epoch()).writeInt(request.memberIndex()).writeInt(batchCount);
+        LongObjectHashMap<Long> nextOffsetByKey = new LongObjectHashMap<>(2 * batchCount);
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            int topicId = request.topicIds()[batchIndex];
+            int partition = request.partitions()[batchIndex];
+            int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
+            entry.writeBytes(payload, RecordBatches.getSize(payload, payload.readerIndex()));
+            long key = PartitionTable.toKey(topicId, partition);
+            Long repeatedOffset = nextOffsetByKey.get(key);
+            PartitionTable partitions = state.getPartitions();
+            long baseOffset = repeatedOffset != null
+                    ? repeatedOffset
+                    : partitions.getNextOffset(partitions.findSlot(topicId, partition));
+            entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
+            entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
+            nextOffsetByKey.put(
+                    key, Long.valueOf(baseOffset + entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1));
+        }
+        append(entry);
+    }
+
+    /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
+    static void validatePayload(LogRequest.Append request, ByteBuf payload) {
+        int batchCount = request.partitions().length;
+        if (request.topicIds().length != batchCount
+                || payload.readableBytes() + (long) batchCount * BATCH_PREFIX_BYTES > Entries.MAX_BYTES - 64) {
+            throw new MalformedFrameException("append of " + payload.readableBytes() + " bytes has "
+                    + request.topicIds().length + " topicIds and " + batchCount + " partitions, or is too large");
+        }
+        int index = payload.readerIndex();
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            int remainingBytes = payload.writerIndex() - index;
+            int size = remainingBytes < RecordBatches.HEADER_BYTES ? 0 : RecordBatches.getSize(payload, index);
+            if (size < RecordBatches.HEADER_BYTES
+                    || size > remainingBytes
+                    || payload.getByte(index + RecordBatches.MAGIC_OFFSET) != RecordBatches.MAGIC
+                    || payload.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) < 0
+                    || payload.getInt(index + RecordBatches.CRC_OFFSET) != RecordBatches.computeCrc(payload, index)) {
+                throw new MalformedFrameException("append has an invalid record batch at batchIndex=" + batchIndex);
+            }
+            index += size;
+        }
+        if (index != payload.writerIndex()) {
+            throw new MalformedFrameException("append has bytes after its batchCount=" + batchCount + " batches");
+        }
+    }
+
+    private void append(ByteBuf entry) {
+        leader.append(entry, Math.max(state.getClockMs(), clock.getTimeMs()));
+    }
+}

@@ -1,0 +1,176 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.BatchQuery;
+import dev.gangway.log.partition.ShardIndex;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the Kafka endpoint from the shards that this node leads. */
+final class LocalPartitionService implements PartitionService {
+    private final LocalNode node;
+    private final ShardRegistry shards;
+    private final CoordinatorRequests coordinatorRequests;
+    private final NavigableSet<Integer> changedShardIds = new TreeSet<>();
+    private IntConsumer shardListener = shardId -> {};
+
+    LocalPartitionService(LocalNode node, ShardRegistry shards, CoordinatorRequests coordinatorRequests) {
+        this.node = node;
+        this.shards = shards;
+        this.coordinatorRequests = coordinatorRequests;
+    }
+
+    /** Calls the listener from a task of its own, since it calls back into this service. */
+    void reportShardChange(int shardId) {
+        if (changedShardIds.add(shardId)) {
+            node.getLoop().execute(() -> {
+                changedShardIds.remove(shardId);
+                shardListener.accept(shardId);
+            });
+        }
+    }
+
+    @Override
+    public @Nullable LogTopology getTopology() {
+        return node.getTopology().version() < 0 ? null : node.getTopology();
+    }
+
+    @Override
+    public void produce(
+            long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
+        TopicInfo topic = findTopic(topicId, partition);
+        Shard shard = topic == null ? null : shards.findShard(topic.findShardId(partition));
+        Leader leader = shard == null ? null : shard.getServingLeader();
+        InputWriter writer = shard == null ? null : shard.getInputWriter();
+        if (topic == null || topic.kind() != TopicKind.INPUT) {
+            callback.accept(InputWriter.createRefusal(Status.UNKNOWN_PARTITION));
+        } else if (shard == null || leader == null || writer == null || !leader.hasCapacity()) {
+            callback.accept(InputWriter.createRefusal(Status.NOT_LEADER));
+        } else if (!shard.hasSpace()) {
+            callback.accept(InputWriter.createRefusal(Status.NO_SPACE));
+        } else {
+            writer.produce(connectionId, partition, batch, callback);
+        }
+        batch.release();
+    }
+
+    @Override
+    public void closeProducerConnection(long connectionId, boolean orderly) {
+        for (Shard shard : shards.getShards()) {
+            InputWriter writer = shard.getInputWriter();
+            if (orderly && writer != null) {
+                writer.closeConnection(connectionId);
+            }
+        }
+    }
+
+    @Override
+    public OffsetRange getOffsetRange(int topicId, int partition) {
+        Leader leader = findLeader(topicId, partition);
+        if (leader == null) {
+            return new OffsetRange(explainMissingLeader(topicId, partition), -1, -1);
+        }
+        int slot = findSlot(leader, topicId, partition);
+        ShardIndex index = leader.getStore().getIndex();
+        return new OffsetRange(Status.OK, index.getStartOffset(slot), index.getEndOffset(slot));
+    }
+
+    @Override
+    public void read(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback) {
+        Leader leader = findLeader(topicId, partition);
+        if (leader == null) {
+            callback.accept(new ReadResult(explainMissingLeader(topicId, partition), Unpooled.EMPTY_BUFFER));
+        } else if (offset <= leader.getStore().getIndex().getEndOffset(findSlot(leader, topicId, partition))) {
+            readBatches(leader, findSlot(leader, topicId, partition), offset, maxBytes, callback);
+        } else {
+            // The consumer may have seen this offset on a later leader.
+            leader.confirmLeadership(confirmed -> {
+                if (confirmed) {
+                    readBatches(leader, findSlot(leader, topicId, partition), offset, maxBytes, callback);
+                } else {
+                    callback.accept(new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER));
+                }
+            });
+        }
+    }
+
+    private static void readBatches(Leader leader, int slot, long offset, int maxBytes, Consumer<ReadResult> callback) {
+        ShardIndex index = leader.getStore().getIndex();
+        if (offset < index.getStartOffset(slot) || offset > index.getEndOffset(slot)) {
+            callback.accept(new ReadResult(Status.OFFSET_OUT_OF_RANGE, Unpooled.EMPTY_BUFFER));
+            return;
+        }
+        leader.getStore()
+                .getReader()
+                .readBatches(
+                        BatchQuery.fromOffset(slot, offset, maxBytes),
+                        result -> callback.accept(
+                                result == null
+                                        ? new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER)
+                                        : new ReadResult(Status.OK, result.data())));
+    }
+
+    @Override
+    public void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback) {
+        Leader leader = findLeader(topicId, partition);
+        if (leader == null) {
+            callback.accept(new TimestampResult(explainMissingLeader(topicId, partition), -1, -1));
+            return;
+        }
+        leader.getStore().getReader().findFirstBatch(findSlot(leader, topicId, partition), timestampMs, batches -> {
+            if (batches == null || batches.isEmpty()) {
+                callback.accept(new TimestampResult(batches == null ? Status.NOT_LEADER : Status.OK, -1, -1));
+            } else {
+                callback.accept(new TimestampResult(
+                        Status.OK, batches.get(0).baseOffset(), batches.get(0).timestampMs()));
+            }
+        });
+    }
+
+    @Override
+    public void setShardListener(IntConsumer listener) {
+        shardListener = listener;
+    }
+
+    @Override
+    public void requestCoordinator(
+            LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
+        coordinatorRequests.send(requestFactory, callback);
+    }
+
+    private @Nullable TopicInfo findTopic(int topicId, int partition) {
+        TopicInfo topic = shards.findTopic(topicId);
+        return topic != null
+                        && topic.kind() != TopicKind.CHANGELOG
+                        && partition >= 0
+                        && partition < topic.partitionCount()
+                ? topic
+                : null;
+    }
+
+    private @Nullable Leader findLeader(int topicId, int partition) {
+        TopicInfo topic = findTopic(topicId, partition);
+        Shard shard = topic == null ? null : shards.findShard(topic.findShardId(partition));
+        return shard == null ? null : shard.getServingLeader();
+    }
+
+    private Status explainMissingLeader(int topicId, int partition) {
+        return findTopic(topicId, partition) == null ? Status.UNKNOWN_PARTITION : Status.NOT_LEADER;
+    }
+
+    private static int findSlot(Leader leader, int topicId, int partition) {
+        return leader.getStore().getState().getPartitions().findSlot(topicId, partition);
+    }
+}

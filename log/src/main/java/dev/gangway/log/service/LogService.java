@@ -1,0 +1,176 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.Replica;
+import dev.gangway.log.storage.NodeMetadata;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.control.CoordinatorClient;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorSession;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Disk;
+import dev.gangway.runtime.Environment;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
+public final class LogService implements CoordinatorSession.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
+    private static final long TICK_MS = 50;
+
+    private final LogNodeConfig config;
+    private final Disk disk;
+    private final LocalNode node;
+    private final NodeServices services;
+    private final ShardRegistry shards;
+    private final CoordinatorClient coordinator;
+    private final CoordinatorRequests coordinatorRequests;
+    private final LocalPartitionService partitionService;
+    private final Map<Integer, ShardReport> lastReports = new HashMap<>();
+    private @Nullable NodeMetadata metadata;
+    private boolean metadataWritten;
+    private boolean writingMetadata;
+    private boolean heartbeatScheduled;
+    private long tickCount;
+
+    public LogService(LogNodeConfig config, Environment environment, Disk disk) {
+        this.config = config;
+        this.disk = disk;
+        node = new LocalNode(config.nodeId(), environment);
+        services = NodeServices.create(node, disk, config.diskLimitBytes());
+        shards = new ShardRegistry(services, disk, config, this::handleShardChange);
+        coordinator = new CoordinatorClient(environment, config.coordinators(), this);
+        coordinatorRequests = new CoordinatorRequests(node, coordinator);
+        partitionService = new LocalPartitionService(node, shards, coordinatorRequests);
+    }
+
+    /** Reads the data directory and binds the port. It writes nothing before the first assignment. */
+    public void start() throws IOException {
+        metadata = NodeMetadata.read(disk);
+        metadataWritten = true;
+        shards.scanDisk();
+        node.getEnvironment()
+                .network()
+                .listen(config.address(), connection -> new InboundConnection(node, connection, shards));
+        coordinator.start();
+        node.getLoop().execute(this::tick);
+    }
+
+    public PartitionService getPartitionService() {
+        return partitionService;
+    }
+
+    private void tick() {
+        node.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::tick);
+        services.peers().tick();
+        services.clock().tick();
+        shards.tick();
+        coordinatorRequests.expireRequests();
+        if (tickCount++ % (CoordinatorSession.HEARTBEAT_INTERVAL_MS / TICK_MS) == 0) {
+            sendHeartbeat();
+        }
+    }
+
+    @Override
+    public void onConnect() {
+        coordinator.send(new NodeMessage.RegisterLogNode(
+                config.nodeId(),
+                node.getIncarnation(),
+                config.host(),
+                config.address(),
+                config.kafkaAddress(),
+                metadata == null ? null : metadata.clusterId()));
+        sendHeartbeat();
+        coordinatorRequests.failAll();
+    }
+
+    @Override
+    public void onMessage(CoordinatorMessage message) {
+        if (message instanceof CoordinatorMessage.Committed committed) {
+            shards.applyCommit(committed.commit());
+        } else if (message instanceof CoordinatorMessage.LogAssignment assignment) {
+            applyAssignment(assignment);
+        } else if (message instanceof CoordinatorMessage.Reply reply) {
+            coordinatorRequests.complete(reply);
+        }
+    }
+
+    private void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
+        LogTopology topology = assignment.topology();
+        if (metadata != null && !metadata.clusterId().equals(topology.clusterId())) {
+            LOGGER.error(
+                    "Ignoring clusterId={}: the data directory belongs to clusterId={}",
+                    topology.clusterId(),
+                    metadata.clusterId());
+            return;
+        }
+        if (topology.version() < node.getTopology().version()) {
+            return;
+        }
+        boolean current = metadata == null || topology.version() >= metadata.topologyVersion();
+        if (metadata == null || topology.version() > metadata.topologyVersion()) {
+            metadata = new NodeMetadata(topology.clusterId(), topology.version());
+            metadataWritten = false;
+        }
+        writeMetadata();
+        node.setTopology(topology);
+        services.clock().setNodeCount(topology.nodes().size());
+        services.clock().tick();
+        services.peers().updatePeers();
+        services.outages().updateTopology();
+        shards.applyAssignment(assignment, current);
+    }
+
+    /** After a disk error, the next assignment tries again. */
+    private void writeMetadata() {
+        NodeMetadata written = metadata;
+        if (written == null || metadataWritten || writingMetadata) {
+            return;
+        }
+        writingMetadata = true;
+        written.write(disk, error -> {
+            writingMetadata = false;
+            if (error == null) {
+                metadataWritten = written.equals(metadata);
+                writeMetadata();
+            } else {
+                LOGGER.warn("Cannot write the node's metadata: {}", error.toString());
+            }
+        });
+    }
+
+    private void handleShardChange(Shard shard) {
+        partitionService.reportShardChange(shard.getInfo().id());
+        if (!heartbeatScheduled
+                && shard.getReplica()
+                        .hasChangedSince(lastReports.get(shard.getInfo().id()))) {
+            heartbeatScheduled = true;
+            node.getLoop().execute(this::sendHeartbeat);
+        }
+    }
+
+    private void sendHeartbeat() {
+        heartbeatScheduled = false;
+        List<ShardReport> reports =
+                shards.getReplicas().stream().map(Replica::createReport).toList();
+        lastReports.clear();
+        reports.forEach(report -> lastReports.put(report.shardId(), report));
+        coordinator.send(new NodeMessage.LogHeartbeat(
+                node.getLoop().getCurrentTimeMs(),
+                services.budget()
+                        .getFreeBytes(reports.stream()
+                                .mapToLong(ShardReport::sizeBytes)
+                                .sum()),
+                services.budget().getCapacityBytes(),
+                reports,
+                services.peers().findUnreachablePeers()));
+    }
+}

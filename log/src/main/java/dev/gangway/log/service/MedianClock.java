@@ -1,0 +1,99 @@
+package dev.gangway.log.service;
+
+import dev.gangway.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The median of the log nodes' wall clocks, so that one wrong clock does not move the log's clock.
+ *
+ * <p>A ping bounds a peer's clock to an interval as wide as the round trip. If this node's clock lies in the interval,
+ * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the lower bound,
+ * which is never ahead of its clock. If an even number of nodes answers, or no peer does, the previous median, carried
+ * forward on the monotonic clock, votes too.
+ */
+final class MedianClock {
+    private static final long NS_PER_MS = 1_000_000;
+    private static final long SAMPLE_EXPIRY_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long SAMPLE_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final Map<String, Sample> sampleByPeer = new TreeMap<>();
+    private @Nullable Sample previousMedian;
+    private boolean alone;
+
+    /** A clock that showed at least {@code timeMs}, and at most the uncertainty more, at {@code receivedNs}. */
+    private record Sample(long timeMs, long receivedNs, long uncertaintyNs) {
+        long getVote(long nowNs, long localMs) {
+            long lowerMs = timeMs + (nowNs - receivedNs) / NS_PER_MS;
+            // Both readings and both divisions round down, by less than 1 ms each.
+            long upperMs = lowerMs + uncertaintyNs / NS_PER_MS + 3;
+            return localMs >= lowerMs && localMs <= upperMs ? localMs : lowerMs;
+        }
+    }
+
+    MedianClock(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    void setNodeCount(int nodeCount) {
+        alone = nodeCount <= 1;
+    }
+
+    /** Keeps the sample with the shorter round trip, unless it is old. */
+    void addSample(String peerId, long pingSentNs, long peerTimeMs) {
+        long nowNs = loop.getNanoTime();
+        Sample sample = new Sample(peerTimeMs, nowNs, nowNs - pingSentNs);
+        sampleByPeer.merge(
+                peerId,
+                sample,
+                (old, fresh) -> fresh.uncertaintyNs <= old.uncertaintyNs || nowNs - old.receivedNs > SAMPLE_REFRESH_NS
+                        ? fresh
+                        : old);
+        if (previousMedian == null) {
+            tick();
+        }
+    }
+
+    void tick() {
+        long nowNs = loop.getNanoTime();
+        sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
+        if (alone || !sampleByPeer.isEmpty()) {
+            long timeMs = getTimeMs();
+            // Storing the same vote again would lose the fraction of a millisecond on every tick.
+            if (previousMedian == null || timeMs != previousMedian.getVote(nowNs, Long.MIN_VALUE)) {
+                previousMedian = new Sample(timeMs, loop.getNanoTime(), 0);
+            }
+        }
+    }
+
+    /** False until a second node's clock is known, if there is one. */
+    boolean isReady() {
+        return previousMedian != null;
+    }
+
+    /** May decrease; the shard's writer keeps the maximum. */
+    long getTimeMs() {
+        long nowNs = loop.getNanoTime();
+        long localMs = loop.getCurrentTimeMs();
+        if (alone) {
+            return localMs;
+        }
+        long[] votes = new long[sampleByPeer.size() + 2];
+        int voteCount = 0;
+        votes[voteCount++] = localMs;
+        for (Sample sample : sampleByPeer.values()) {
+            votes[voteCount++] = sample.getVote(nowNs, localMs);
+        }
+        if (previousMedian != null && voteCount == 1) {
+            return previousMedian.getVote(nowNs, localMs);
+        } else if (previousMedian != null && voteCount % 2 == 0) {
+            votes[voteCount++] = previousMedian.getVote(nowNs, localMs);
+        }
+        Arrays.sort(votes, 0, voteCount);
+        return votes[(voteCount - 1) / 2];
+    }
+}

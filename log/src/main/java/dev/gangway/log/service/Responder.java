@@ -1,0 +1,46 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Connection;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sends the one response to a worker's request. */
+record Responder(ByteBufAllocator allocator, Connection connection, long requestId) {
+    void send(LogResponse response) {
+        connection.send(LogResponse.CODEC.encode(allocator, response));
+    }
+
+    /** Takes ownership of {@code payloads}, which follow the response in order. */
+    void send(LogResponse response, List<ByteBuf> payloads) {
+        List<ByteBuf> parts = new ArrayList<>(payloads.size() + 1);
+        parts.add(LogResponse.CODEC.encode(allocator, response));
+        for (ByteBuf payload : payloads) {
+            if (payload.isReadable()) {
+                parts.add(payload);
+            } else {
+                payload.release();
+            }
+        }
+        connection.send(Buffers.concatenate(allocator, parts));
+    }
+
+    void sendFailure(LogResponse.Code code, String detail) {
+        send(new LogResponse.Failure(requestId, code, detail));
+    }
+
+    void sendRetry(String detail) {
+        sendFailure(LogResponse.Code.RETRY, detail);
+    }
+
+    void sendNotLeader(int shardId) {
+        sendRetry("this node is not the serving leader of shardId=" + shardId);
+    }
+
+    void sendReadFailure(int shardId) {
+        sendRetry("a segment of shardId=" + shardId + " cannot be read now");
+    }
+}

@@ -1,0 +1,198 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.Replica;
+import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard on this node: its replica, its topics, and the writer that exists while this node is the elected leader. */
+final class Shard {
+    private static final long RETENTION_INTERVAL_MS = 200;
+
+    private final NodeServices services;
+    private final Replica replica;
+    private final long configuredSegmentBytes;
+    private final Consumer<Shard> changeListener;
+    private final WaitingRequests waitingRequests;
+    private List<TopicInfo> topics = List.of();
+    private RetentionPolicy retention;
+    private @Nullable JobCommit jobCommit;
+    private @Nullable Leader electedLeader;
+    private @Nullable InputWriter inputWriter;
+    private @Nullable JobWriter jobWriter;
+    private boolean hasSpace = true;
+    private long retentionNs;
+
+    /** {@code changeListener} runs after each commit as leader, and after each change of role. */
+    Shard(
+            NodeServices services,
+            ShardInfo info,
+            ShardFiles files,
+            long segmentBytes,
+            boolean healthy,
+            Consumer<Shard> changeListener) {
+        this.services = services;
+        this.changeListener = changeListener;
+        configuredSegmentBytes = segmentBytes;
+        waitingRequests = new WaitingRequests(services.node());
+        retention = new RetentionPolicy(info, List.of(), List.of());
+        retentionNs = services.node().getNanoTime();
+        replica = new Replica(services.node(), info, files, segmentBytes, healthy, this::handleChange);
+    }
+
+    void assign(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
+        topics = shardTopics;
+        retention = new RetentionPolicy(info, shardTopics, pins);
+        updateSpace();
+        replica.assign(info);
+    }
+
+    /** Ignores a commit that is older than the newest known one. */
+    void applyCommit(JobCommit commit) {
+        if (jobCommit == null
+                || commit.attempt() > jobCommit.attempt()
+                || (commit.attempt() == jobCommit.attempt() && commit.committedEpoch() > jobCommit.committedEpoch())) {
+            jobCommit = commit;
+            replicateCommit();
+            waitingRequests.retryRequests();
+        }
+    }
+
+    private void replicateCommit() {
+        if (jobWriter != null && jobCommit != null && getServingLeader() != null) {
+            jobWriter.applyCommit(jobCommit);
+        }
+    }
+
+    private void handleChange() {
+        Leader leader = replica.getLeader();
+        Leader elected =
+                leader != null && leader.isElected() && services.clock().isReady() ? leader : null;
+        if (elected != electedLeader) {
+            electedLeader = elected;
+            boolean input = getInfo().kind() == TopicKind.INPUT;
+            inputWriter = elected != null && input && !topics.isEmpty()
+                    ? new InputWriter(
+                            services, elected, topics.get(0), getInfo().id())
+                    : null;
+            jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
+            replicateCommit();
+        }
+        waitingRequests.retryRequests();
+        changeListener.accept(this);
+    }
+
+    /** {@code cacheLimitBytes} applies to a leader; a follower caches only what it has not yet written. */
+    void tick(long cacheLimitBytes) {
+        replica.tick();
+        ShardStore store = replica.getStore();
+        if (store != null) {
+            store.getLog().setCacheLimitBytes(replica.getLeader() == null ? 0 : cacheLimitBytes);
+        }
+        if (replica.getLeader() != null) {
+            handleChange();
+        }
+        waitingRequests.expireRequests();
+        replicateCommit();
+        if (inputWriter != null) {
+            inputWriter.tick();
+        }
+        Leader leader = getServingLeader();
+        if (leader != null && services.node().getElapsedMs(retentionNs) >= RETENTION_INTERVAL_MS) {
+            retentionNs = services.node().getNanoTime();
+            retention.enforce(leader, services.clock().getTimeMs(), updateSpace());
+        } else if (inputWriter != null) {
+            updateSpace();
+        }
+    }
+
+    /** Returns the shard's size limit on the replica with the least space. */
+    private long updateSpace() {
+        List<SpaceReport> reports = services.collectSpace(getInfo());
+        long fullCount = reports.stream().filter(SpaceReport::full).count();
+        hasSpace = fullCount == 0
+                || reports.size() - fullCount > getInfo().replicas().size() / 2;
+        long limitBytes = reports.stream()
+                .mapToLong(
+                        getInfo().kind() == TopicKind.INPUT
+                                ? SpaceReport::inputShardLimitBytes
+                                : SpaceReport::outputShardLimitBytes)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        replica.setSegmentBytes(retention.limitSegmentBytes(configuredSegmentBytes, limitBytes));
+        return limitBytes;
+    }
+
+    void close() {
+        replica.close();
+        waitingRequests.rejectRequests();
+    }
+
+    /** Null unless this node is the elected leader and a majority answers it. */
+    @Nullable
+    Leader getServingLeader() {
+        return electedLeader != null && electedLeader.isResponsive() ? electedLeader : null;
+    }
+
+    /** Whether this node is in an election that will probably finish soon. */
+    boolean isBecomingLeader() {
+        return electedLeader == null && replica.getLeader() != null;
+    }
+
+    /** Whether this is an input shard that accepts batches and commits them promptly. */
+    boolean isAvailableToProducers() {
+        Leader leader = getServingLeader();
+        return inputWriter != null
+                && hasSpace
+                && leader != null
+                && leader.hasCapacity()
+                && leader.getStalledMs() < OutageDetector.THRESHOLD_MS / 2;
+    }
+
+    boolean hasPartition(int topicId, int partition) {
+        for (TopicInfo topic : topics) {
+            if (topic.id() == topicId) {
+                return partition >= 0
+                        && partition < topic.partitionCount()
+                        && topic.findShardId(partition) == getInfo().id();
+            }
+        }
+        return false;
+    }
+
+    /** Whether a majority of the replicas has space for input. */
+    boolean hasSpace() {
+        return hasSpace;
+    }
+
+    @Nullable
+    InputWriter getInputWriter() {
+        return inputWriter;
+    }
+
+    @Nullable
+    JobWriter getJobWriter() {
+        return jobWriter;
+    }
+
+    WaitingRequests getWaitingRequests() {
+        return waitingRequests;
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    ShardInfo getInfo() {
+        return replica.getShard();
+    }
+}

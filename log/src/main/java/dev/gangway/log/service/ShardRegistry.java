@@ -1,0 +1,189 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.PeerHandler;
+import dev.gangway.log.replication.PeerMessage;
+import dev.gangway.log.replication.Replica;
+import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.runtime.Disk;
+import io.netty.util.collection.IntObjectHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shards of this node. It creates, updates and deletes them as the coordinator's assignments say. */
+final class ShardRegistry implements PeerHandler.Node {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
+
+    private final NodeServices services;
+    private final LocalNode node;
+    private final Disk disk;
+    private final LogNodeConfig config;
+    private final Consumer<Shard> changeListener;
+    private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
+    private final NavigableMap<Integer, ShardFiles> filesByShardId = new TreeMap<>();
+    private final Set<Integer> deletingShardIds = new HashSet<>();
+
+    /** Listed shards whose replica this process has deleted. It is no longer a founding replica of them. */
+    private final Set<Integer> deletedShardIds = new HashSet<>();
+
+    private final IntObjectHashMap<TopicInfo> topicsById = new IntObjectHashMap<>();
+
+    ShardRegistry(NodeServices services, Disk disk, LogNodeConfig config, Consumer<Shard> changeListener) {
+        this.services = services;
+        this.disk = disk;
+        this.config = config;
+        this.changeListener = changeListener;
+        node = services.node();
+    }
+
+    /** Blocks: for startup only. */
+    void scanDisk() throws IOException {
+        filesByShardId.putAll(ShardFiles.scanDisk(disk));
+    }
+
+    /** With {@code mayDelete} false, the files of shards that the assignment does not list stay. */
+    void applyAssignment(CoordinatorMessage.LogAssignment assignment, boolean mayDelete) {
+        LogTopology topology = assignment.topology();
+        topicsById.clear();
+        Map<Integer, List<TopicInfo>> topicsByShardId = new HashMap<>();
+        for (TopicInfo topic : topology.topics()) {
+            topicsById.put(topic.id(), topic);
+            for (int shardId : topic.shardIds()) {
+                topicsByShardId
+                        .computeIfAbsent(shardId, id -> new ArrayList<>())
+                        .add(topic);
+            }
+        }
+        Set<Integer> assignedIds = new HashSet<>();
+        for (ShardInfo info : topology.shards()) {
+            if (info.replicas().contains(node.getId()) && !deletingShardIds.contains(info.id())) {
+                assignedIds.add(info.id());
+                assignShard(info, topicsByShardId.getOrDefault(info.id(), List.of()), assignment.pins());
+            }
+        }
+        for (int shardId : List.copyOf(filesByShardId.keySet())) {
+            if (mayDelete && !assignedIds.contains(shardId)) {
+                deleteShard(shardId);
+            }
+        }
+        deletedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
+        assignment.jobs().forEach(this::applyCommit);
+    }
+
+    private void assignShard(ShardInfo info, List<TopicInfo> topics, List<RetentionPin> pins) {
+        Shard existing = shards.get(info.id());
+        if (existing != null) {
+            existing.assign(info, topics, pins);
+            return;
+        }
+        boolean healthy =
+                info.foundingIncarnations().contains(node.getIncarnation()) && !deletedShardIds.contains(info.id());
+        ShardFiles files = filesByShardId.computeIfAbsent(info.id(), id -> new ShardFiles(disk, id));
+        Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, changeListener);
+        shards.put(info.id(), shard);
+        shard.assign(info, topics, pins);
+        shard.getReplica().start();
+    }
+
+    /** After a disk error, the next assignment tries again. */
+    private void deleteShard(int shardId) {
+        if (!deletingShardIds.add(shardId)) {
+            return;
+        }
+        deletedShardIds.add(shardId);
+        Shard shard = shards.remove(shardId);
+        if (shard != null) {
+            shard.close();
+        }
+        ShardFiles files = Objects.requireNonNull(filesByShardId.get(shardId));
+        files.setErrorHandler(error -> {
+            LOGGER.error("Cannot delete shardId={}: {}", shardId, error.toString());
+            deletingShardIds.remove(shardId);
+        });
+        files.drain(() -> files.deleteAll(() -> {
+            filesByShardId.remove(shardId);
+            deletingShardIds.remove(shardId);
+        }));
+    }
+
+    void applyCommit(JobCommit commit) {
+        for (Shard shard : shards.values()) {
+            if (shard.getInfo().jobId() == commit.jobId()) {
+                shard.applyCommit(commit);
+            }
+        }
+    }
+
+    void tick() {
+        services.budget().update(getReplicas());
+        services.outages().tick(findAvailableShardIds());
+        long leaderCount = shards.values().stream()
+                .filter(shard -> shard.getReplica().getLeader() != null)
+                .count();
+        for (Shard shard : shards.values()) {
+            shard.tick(config.cacheBytes() / Math.max(1, leaderCount));
+        }
+    }
+
+    private int[] findAvailableShardIds() {
+        return shards.values().stream()
+                .filter(Shard::isAvailableToProducers)
+                .mapToInt(shard -> shard.getInfo().id())
+                .toArray();
+    }
+
+    @Override
+    public PeerMessage.Pong answerPing(PeerMessage.Ping ping) {
+        return new PeerMessage.Pong(
+                ping.sentNs(),
+                node.getLoop().getCurrentTimeMs(),
+                findAvailableShardIds(),
+                services.outages().findRelayedShardIds(),
+                services.budget().getReport());
+    }
+
+    @Override
+    public @Nullable Replica findReplica(int shardId) {
+        Shard shard = shards.get(shardId);
+        return shard == null ? null : shard.getReplica();
+    }
+
+    @Nullable
+    Shard findShard(int shardId) {
+        return shards.get(shardId);
+    }
+
+    @Nullable
+    TopicInfo findTopic(int topicId) {
+        return topicsById.get(topicId);
+    }
+
+    Collection<Shard> getShards() {
+        return shards.values();
+    }
+
+    List<Replica> getReplicas() {
+        return shards.values().stream().map(Shard::getReplica).toList();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.gangway.log.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.CompositeByteBuf;
+import java.util.Arrays;
+import java.util.List;
+
+/** Operations on byte buffers that several formats share. */
+public final class Buffers {
+    private Buffers() {}
+
+    /** Joins {@code parts} without a copy, and takes ownership of them. */
+    public static ByteBuf concatenate(ByteBufAllocator allocator, List<ByteBuf> parts) {
+        if (parts.size() == 1) {
+            return parts.get(0);
+        }
+        CompositeByteBuf result = allocator.compositeBuffer(Math.max(2, parts.size()));
+        for (ByteBuf part : parts) {
+            result.addComponent(true, part);
+        }
+        return result;
+    }
+
+    public static void writeLongs(ByteBuf output, long[] values) {
+        output.writeInt(values.length);
+        for (long value : values) {
+            output.writeLong(value);
+        }
+    }
+
+    public static long[] readLongs(ByteBuf input) {
+        long[] values = new long[input.readInt()];
+        Arrays.setAll(values, index -> input.readLong());
+        return values;
+    }
+}

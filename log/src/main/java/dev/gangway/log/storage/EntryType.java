@@ -1,0 +1,29 @@
+package dev.gangway.log.storage;
+
+/** The kinds of log entries. The stored codes count from 0 in declaration order. */
+public enum EntryType {
+    /** The first entry of every segment. Body: a snapshot of the state that all earlier entries produce. */
+    SEGMENT_START(0),
+    /** No body. Starts a term, advances the clock, or confirms that the leader is current. */
+    CLOCK(1),
+    /** Body: the incarnation of a recovering replica, which is healthy once it holds this entry and it is committed. */
+    JOIN(2),
+    /** Body: topic id, partition, one record batch of a producer. */
+    INPUT_BATCH(3),
+    /** Body: whether an outage precedes the entry, then the ids of closed producers. */
+    EVENTS(4),
+    /** Body: epoch, member index, batch count, then topic id, partition and record batch for each. */
+    JOB_BATCHES(5),
+    /** Body: attempt, base epoch. */
+    FENCE(6),
+    /** Body: the committed epoch of the fenced attempt. */
+    COMMIT(7),
+    /** Body: the new start of the log. */
+    TRIM(8);
+
+    final int code;
+
+    EntryType(int code) {
+        this.code = code;
+    }
+}

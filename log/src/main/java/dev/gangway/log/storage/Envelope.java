@@ -1,0 +1,47 @@
+package dev.gangway.log.storage;
+
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+
+/** The prefix of every stored structure: total size (4 bytes), CRC-32C of all later bytes (4), format version (1). */
+public final class Envelope {
+    public static final int HEADER_BYTES = 9;
+    public static final int FORMAT_VERSION = 1;
+
+    private static final int CRC_OFFSET = 4;
+    private static final int VERSION_OFFSET = 8;
+
+    private Envelope() {}
+
+    /** Fills in the prefix of the structure that spans from index 0 to the writer index. */
+    public static void seal(ByteBuf buffer) {
+        int size = buffer.writerIndex();
+        buffer.setInt(0, size).setByte(VERSION_OFFSET, FORMAT_VERSION);
+        buffer.setInt(CRC_OFFSET, computeCrc(buffer, VERSION_OFFSET, size - VERSION_OFFSET));
+    }
+
+    /** Whether a complete structure of the supported version, with a correct checksum, starts at {@code index}. */
+    public static boolean isIntact(ByteBuf buffer, int index) {
+        return findVersion(buffer, index) == FORMAT_VERSION;
+    }
+
+    /** The format version of the structure at {@code index}, or -1 if it is incomplete or its checksum is wrong. */
+    public static int findVersion(ByteBuf buffer, int index) {
+        int availableBytes = buffer.writerIndex() - index;
+        if (availableBytes < HEADER_BYTES) {
+            return -1;
+        }
+        int size = buffer.getInt(index);
+        boolean intact = size >= HEADER_BYTES
+                && size <= availableBytes
+                && buffer.getInt(index + CRC_OFFSET)
+                        == computeCrc(buffer, index + VERSION_OFFSET, size - VERSION_OFFSET);
+        return intact ? buffer.getUnsignedByte(index + VERSION_OFFSET) : -1;
+    }
+
+    public static int computeCrc(ByteBuf buffer, int index, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(buffer.nioBuffer(index, length));
+        return (int) crc.getValue();
+    }
+}

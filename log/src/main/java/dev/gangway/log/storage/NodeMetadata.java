@@ -1,0 +1,49 @@
+package dev.gangway.log.storage;
+
+import dev.gangway.runtime.Disk;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that identifies a log node's data directory.
+ *
+ * @param topologyVersion the newest topology that the node has applied. An older one never deletes a shard
+ */
+public record NodeMetadata(String clusterId, long topologyVersion) {
+    private static final String PATH = "node.meta";
+    private static final int MAX_BYTES = 4096;
+
+    /** Returns null if the file is missing or damaged. Throws if another format version wrote the directory. */
+    public static @Nullable NodeMetadata read(Disk disk) throws IOException {
+        if (!disk.listDirectory("").contains(PATH)) {
+            return null;
+        }
+        ByteBuf data = disk.readBlocking(PATH, 0, MAX_BYTES);
+        try {
+            int version = Envelope.findVersion(data, 0);
+            if (version < 0) {
+                return null;
+            }
+            if (version != Envelope.FORMAT_VERSION) {
+                throw new IOException(PATH + " has formatVersion=" + version + ", but this release supports only "
+                        + Envelope.FORMAT_VERSION);
+            }
+            long topologyVersion = data.writerIndex(data.getInt(0))
+                    .skipBytes(Envelope.HEADER_BYTES)
+                    .readLong();
+            return new NodeMetadata(data.toString(StandardCharsets.UTF_8), topologyVersion);
+        } finally {
+            data.release();
+        }
+    }
+
+    public void write(Disk disk, Disk.Callback callback) {
+        ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES).writeLong(topologyVersion);
+        data.writeCharSequence(clusterId, StandardCharsets.UTF_8);
+        Envelope.seal(data);
+        disk.replace(PATH, data, callback);
+    }
+}

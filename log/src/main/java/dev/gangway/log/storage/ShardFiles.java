@@ -1,0 +1,224 @@
+package dev.gangway.log.storage;
+
+import dev.gangway.runtime.Disk;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one replica: {@code shards/ID/BASE/log} and {@code shards/ID/BASE/index} for the segment that starts at
+ * position BASE. The disk orders mutations per directory, so with a directory for each segment, neither an index write
+ * nor a deletion delays an append.
+ *
+ * <p>The callback of a mutation runs only on success, and only if {@link #drain} was not called in between.
+ */
+public final class ShardFiles {
+    private static final String ROOT = "shards";
+    private static final String LOG_FILE = "log";
+
+    private final Disk disk;
+    private final String directory;
+
+    /** Every segment directory that may exist, with the number of bytes known to be in its log file. */
+    private final NavigableMap<Long, Long> sizeByBase = new TreeMap<>();
+
+    private Consumer<IOException> errorHandler = error -> {};
+    private @Nullable Runnable drainCallback;
+    private int pendingMutationCount;
+    private long generation;
+
+    public ShardFiles(Disk disk, int shardId) {
+        this.disk = disk;
+        directory = ROOT + "/" + shardId;
+    }
+
+    /** Lists the replicas in the data directory by shard id. Blocks: for startup only. */
+    public static NavigableMap<Integer, ShardFiles> scanDisk(Disk disk) throws IOException {
+        NavigableMap<Integer, ShardFiles> filesByShardId = new TreeMap<>();
+        for (String name : disk.listDirectory(ROOT)) {
+            if (name.matches("[0-9]{1,9}")) {
+                int shardId = Integer.parseInt(name);
+                ShardFiles files = new ShardFiles(disk, shardId);
+                files.scanSegments();
+                filesByShardId.put(shardId, files);
+            }
+        }
+        return filesByShardId;
+    }
+
+    private void scanSegments() throws IOException {
+        for (String name : disk.listDirectory(directory)) {
+            if (name.matches("0[0-9]{19}")) {
+                long base = Long.parseLong(name);
+                boolean hasLog = disk.listDirectory(getSegmentDirectory(base)).contains(LOG_FILE);
+                sizeByBase.put(base, hasLog ? disk.getFileSize(getLogPath(base)) : 0);
+            }
+        }
+    }
+
+    public void setErrorHandler(Consumer<IOException> errorHandler) {
+        this.errorHandler = errorHandler;
+    }
+
+    public void reportError(IOException error) {
+        errorHandler.accept(error);
+    }
+
+    /** A live view of the segments' base positions and sizes. */
+    public NavigableMap<Long, Long> getSegmentSizes() {
+        return Collections.unmodifiableNavigableMap(sizeByBase);
+    }
+
+    public long getSizeBytes() {
+        return sizeByBase.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Cancels the callbacks of pending mutations and of an earlier drain, and runs {@code callback} once none is left. */
+    public void drain(Runnable callback) {
+        generation++;
+        drainCallback = callback;
+        completeDrain();
+    }
+
+    private void completeDrain() {
+        Runnable callback = drainCallback;
+        if (callback != null && pendingMutationCount == 0) {
+            drainCallback = null;
+            callback.run();
+        }
+    }
+
+    /** Writes and syncs {@code data}, of which it takes ownership, at {@code position} of the shard's log. */
+    public void writeDurably(long base, long position, ByteBuf data, Runnable callback) {
+        long size = position - base + data.readableBytes();
+        sizeByBase.putIfAbsent(base, 0L);
+        disk.write(getLogPath(base), position - base, data, trackMutation(() -> {}));
+        syncSegment(base, () -> {
+            sizeByBase.computeIfPresent(base, (key, oldSize) -> Math.max(oldSize, size));
+            callback.run();
+        });
+    }
+
+    public void syncSegment(long base, Runnable callback) {
+        disk.sync(getLogPath(base), trackMutation(callback));
+    }
+
+    /** Shortens the segment to at most {@code maxSize}, and deletes its index. */
+    public void truncateSegment(long base, long maxSize, Runnable callback) {
+        long size = sizeByBase.merge(base, maxSize, Math::min);
+        disk.delete(
+                getIndexPath(base),
+                trackMutation(() -> disk.truncate(getLogPath(base), size, trackMutation(callback))));
+    }
+
+    public void deleteSegment(long base, Runnable callback) {
+        sizeByBase.put(base, 0L);
+        disk.delete(getSegmentDirectory(base), trackMutation(() -> {
+            sizeByBase.remove(base);
+            callback.run();
+        }));
+    }
+
+    /** Deletes the replica's directory. */
+    public void deleteAll(Runnable callback) {
+        sizeByBase.replaceAll((base, size) -> 0L);
+        disk.delete(directory, trackMutation(() -> {
+            sizeByBase.clear();
+            callback.run();
+        }));
+    }
+
+    public void writeIndex(long base, ByteBuf data, Runnable callback) {
+        disk.replace(getIndexPath(base), data, trackMutation(callback));
+    }
+
+    /** {@code callback} owns the data, which is null after an error. */
+    public void readIndex(long base, long offset, int length, Consumer<@Nullable ByteBuf> callback) {
+        disk.read(getIndexPath(base), offset, length, adaptRead(callback, error -> callback.accept(null)));
+    }
+
+    /** Reads ranges of one segment, given as positions of the shard's log. The data is null after an error. */
+    public void readRanges(long base, long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
+        long[] offsets = new long[positions.length];
+        Arrays.setAll(offsets, index -> positions[index] - base);
+        disk.readRanges(getLogPath(base), offsets, lengths, adaptRead(callback, error -> callback.accept(null)));
+    }
+
+    /**
+     * Reads intact entries of one segment from {@code position} up to at most {@code limit}. Only the first entry may
+     * exceed {@code maxBytes}. The data is empty if the first entry is damaged.
+     */
+    public void readEntries(
+            long base,
+            long position,
+            long limit,
+            int maxBytes,
+            Consumer<ByteBuf> onData,
+            Consumer<IOException> onError) {
+        int length = (int) Math.min(maxBytes, limit - position);
+        Consumer<ByteBuf> validate = data -> {
+            int validBytes = Entries.measureValidPrefix(data, position);
+            int firstSize = Entries.peekPosition(data) == position ? data.getInt(data.readerIndex()) : 0;
+            if (firstSize > length && firstSize <= Math.min(Entries.MAX_BYTES, limit - position)) {
+                data.release();
+                readEntries(base, position, limit, firstSize, onData, onError);
+            } else {
+                onData.accept(data.writerIndex(data.readerIndex() + validBytes));
+            }
+        };
+        disk.read(getLogPath(base), position - base, length, adaptRead(validate, onError));
+    }
+
+    private static Disk.ReadCallback adaptRead(Consumer<ByteBuf> dataCallback, Consumer<IOException> errorCallback) {
+        return new Disk.ReadCallback() {
+            @Override
+            public void onData(ByteBuf data) {
+                dataCallback.accept(data);
+            }
+
+            @Override
+            public void onError(IOException error) {
+                errorCallback.accept(error);
+            }
+        };
+    }
+
+    private Disk.Callback trackMutation(Runnable callback) {
+        long submittedGeneration = generation;
+        pendingMutationCount++;
+        return error -> {
+            pendingMutationCount--;
+            if (submittedGeneration != generation) {
+                completeDrain();
+            } else if (error == null) {
+                callback.run();
+            } else {
+                generation++;
+                errorHandler.accept(error);
+            }
+        };
+    }
+
+    @Override
+    public String toString() {
+        return directory;
+    }
+
+    private String getSegmentDirectory(long base) {
+        String digits = Long.toString(base);
+        return directory + "/" + "0".repeat(20 - digits.length()) + digits;
+    }
+
+    private String getLogPath(long base) {
+        return getSegmentDirectory(base) + "/" + LOG_FILE;
+    }
+
+    private String getIndexPath(long base) {
+        return getSegmentDirectory(base) + "/index";
+    }
+}

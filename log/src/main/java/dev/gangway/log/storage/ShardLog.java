@@ -1,0 +1,249 @@
+package dev.gangway.log.storage;
+
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one replica. One write and sync is in flight at a time; entries that arrive meanwhile form the next.
+ *
+ * <p>Invariants: start position <= synced position <= end position. Every entry after the synced position is cached.
+ * Every segment begins with a {@link EntryType#SEGMENT_START} entry, and an empty log may begin at any position.
+ */
+public final class ShardLog {
+    private static final int MAX_WRITE_BYTES = 8 << 20;
+
+    private final EventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final ShardFiles files;
+    private final Listener listener;
+    private final TailCache cache = new TailCache();
+    private final NavigableSet<Long> segmentBases = new TreeSet<>();
+    private long endPosition;
+    private long syncedPosition;
+    private long cacheLimitBytes;
+    private long writeStartNs;
+    private boolean writing;
+    private boolean deleting;
+    private boolean closed;
+
+    /** Receives no callback after {@link #close}. */
+    public interface Listener {
+        void onSynced();
+
+        /** A read of the segment that starts at {@code base} failed or returned damaged data. */
+        void onDamagedSegment(long base);
+    }
+
+    public ShardLog(Environment environment, ShardFiles files, Listener listener) {
+        loop = environment.loop();
+        allocator = environment.network().getAllocator();
+        this.files = files;
+        this.listener = listener;
+    }
+
+    /** Adds a segment that is already durable. */
+    public void restoreSegment(long base, long end) {
+        segmentBases.add(base);
+        endPosition = end;
+        syncedPosition = end;
+    }
+
+    /** Takes ownership of a sealed entry that continues the log. */
+    public void append(ByteBuf entry) {
+        long position = Entries.getPosition(entry);
+        if (isEmpty()) {
+            syncedPosition = position;
+        } else if (position != endPosition) {
+            throw new IllegalStateException("entry position=" + position + " must equal endPosition=" + endPosition);
+        }
+        if (Entries.getType(entry) == EntryType.SEGMENT_START) {
+            segmentBases.add(position);
+        }
+        endPosition = position + entry.readableBytes();
+        cache.add(entry, position);
+        if (!writing) {
+            writing = true;
+            writeStartNs = loop.getNanoTime();
+            loop.execute(this::writeEntries);
+        }
+    }
+
+    private void writeEntries() {
+        writing = !closed && syncedPosition < endPosition;
+        if (!writing) {
+            return;
+        }
+        writeStartNs = loop.getNanoTime();
+        long limit = Math.min(findSegmentEnd(syncedPosition), syncedPosition + MAX_WRITE_BYTES);
+        ByteBuf data = Buffers.concatenate(allocator, cache.retainEntries(syncedPosition, limit));
+        long writtenPosition = syncedPosition + data.readableBytes();
+        files.writeDurably(findSegmentBase(syncedPosition), syncedPosition, data, () -> {
+            syncedPosition = writtenPosition;
+            writeEntries();
+            listener.onSynced();
+            cache.evict(syncedPosition, cacheLimitBytes);
+        });
+    }
+
+    /**
+     * Reads about {@code maxBytes} of whole entries. {@code callback} may run inside the call, and owns the data, which
+     * is empty if no intact entry starts at {@code position}.
+     */
+    public void readEntries(long position, int maxBytes, Consumer<ByteBuf> callback) {
+        if (closed || position < getStartPosition() || position >= endPosition) {
+            callback.accept(Unpooled.EMPTY_BUFFER);
+        } else if (cache.contains(position)) {
+            callback.accept(Buffers.concatenate(allocator, cache.retainEntries(position, position + maxBytes)));
+        } else {
+            Consumer<ByteBuf> complete = data -> {
+                if (!data.isReadable()) {
+                    reportDamage(position);
+                }
+                callback.accept(data);
+            };
+            long limit = Math.min(findSegmentEnd(position), syncedPosition);
+            files.readEntries(
+                    findSegmentBase(position),
+                    position,
+                    limit,
+                    maxBytes,
+                    complete,
+                    error -> complete.accept(Unpooled.EMPTY_BUFFER));
+        }
+    }
+
+    /**
+     * Reads one or more ascending ranges, each within one entry, with one parallel disk read for each segment. It
+     * verifies no checksum. {@code callback} may run inside the call, and owns the data, which is null after an error.
+     */
+    public void readRanges(long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
+        if (closed || isEmpty() || positions[0] < getStartPosition()) {
+            callback.accept(null);
+            return;
+        }
+        List<Integer> groupEnds = new ArrayList<>();
+        for (int index = 0; index < positions.length; ) {
+            boolean cached = cache.contains(positions[index]);
+            long limit = cached ? endPosition : findSegmentEnd(positions[index]);
+            do {
+                index++;
+            } while (index < positions.length
+                    && positions[index] < limit
+                    && cache.contains(positions[index]) == cached);
+            groupEnds.add(index);
+        }
+        Gather<ByteBuf> gather = new Gather<>(
+                groupEnds.size(),
+                ByteBuf::release,
+                parts -> callback.accept(parts == null ? null : Buffers.concatenate(allocator, parts)));
+        for (int group = 0; group < groupEnds.size(); group++) {
+            int groupIndex = group;
+            int from = group == 0 ? 0 : groupEnds.get(group - 1);
+            int to = groupEnds.get(group);
+            readGroup(
+                    Arrays.copyOfRange(positions, from, to),
+                    Arrays.copyOfRange(lengths, from, to),
+                    data -> gather.complete(groupIndex, data));
+        }
+    }
+
+    private void readGroup(long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
+        if (cache.contains(positions[0])) {
+            ByteBuf output = allocator.buffer(Arrays.stream(lengths).sum());
+            for (int index = 0; index < positions.length; index++) {
+                cache.copyRange(positions[index], lengths[index], output);
+            }
+            callback.accept(output);
+            return;
+        }
+        files.readRanges(findSegmentBase(positions[0]), positions, lengths, data -> {
+            if (data == null) {
+                reportDamage(positions[0]);
+            }
+            callback.accept(data);
+        });
+    }
+
+    /** Requests a repair of the segment that contains {@code position}, unless retention has deleted it. */
+    public void reportDamage(long position) {
+        if (!closed && !isEmpty() && position >= getStartPosition()) {
+            listener.onDamagedSegment(findSegmentBase(position));
+        }
+    }
+
+    /** Deletes the oldest segment if it ends at or before {@code position}. One at a time, so a crash leaves no gap. */
+    public void deleteBefore(long position) {
+        Long secondBase = isEmpty() ? null : segmentBases.higher(segmentBases.first());
+        if (deleting || secondBase == null || secondBase > Math.min(position, syncedPosition)) {
+            return;
+        }
+        deleting = true;
+        long base = segmentBases.first();
+        segmentBases.remove(base);
+        files.deleteSegment(base, () -> deleting = false);
+    }
+
+    /** Drops the entries that are not yet written. The caller then drains the files. */
+    public void close() {
+        closed = true;
+        cache.evict(Long.MAX_VALUE, 0);
+    }
+
+    public void setCacheLimitBytes(long limitBytes) {
+        cacheLimitBytes = limitBytes;
+        cache.evict(syncedPosition, limitBytes);
+    }
+
+    public boolean isCached(long position) {
+        return cache.contains(position);
+    }
+
+    public boolean isEmpty() {
+        return segmentBases.isEmpty();
+    }
+
+    public long getStartPosition() {
+        return isEmpty() ? 0 : segmentBases.first();
+    }
+
+    public long getEndPosition() {
+        return endPosition;
+    }
+
+    public long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    public long getUnsyncedBytes() {
+        return endPosition - syncedPosition;
+    }
+
+    public long getSizeBytes() {
+        return endPosition - getStartPosition();
+    }
+
+    /** How long the write in flight has taken; 0 if there is none. */
+    public long getWriteDurationNs() {
+        return writing ? loop.getNanoTime() - writeStartNs : 0;
+    }
+
+    public long findSegmentBase(long position) {
+        return Objects.requireNonNull(segmentBases.floor(position));
+    }
+
+    public long findSegmentEnd(long position) {
+        Long nextBase = segmentBases.higher(position);
+        return nextBase == null ? endPosition : nextBase;
+    }
+}
