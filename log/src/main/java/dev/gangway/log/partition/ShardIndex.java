@@ -15,6 +15,7 @@ public final class ShardIndex {
 
     private final NavigableMap<Long, List<LogEvent>> eventsByTimeMs = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
+    private long batchCount;
     private long clockMs;
     private long attempt;
     private long committedEpoch;
@@ -26,6 +27,7 @@ public final class ShardIndex {
         }
         getOpenSegment().add(effect);
         addEvents(effect.events());
+        batchCount += effect.batches().size();
         clockMs = effect.clockMs();
         attempt = effect.attempt();
         committedEpoch = effect.committedEpoch();
@@ -90,6 +92,11 @@ public final class ShardIndex {
 
     public long getEndOffset(int slot) {
         return getOpenSegment().getEndBounds().getEndOffset(slot);
+    }
+
+    /** The batches that have become visible since the replica was loaded. */
+    public long getBatchCount() {
+        return batchCount;
     }
 
     public long getClockMs() {

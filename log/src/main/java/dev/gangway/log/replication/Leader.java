@@ -64,7 +64,7 @@ public final class Leader {
         this.store = store;
         this.term = term;
         createdNs = node.getNanoTime();
-        for (String peerId : replica.getPeerIds()) {
+        for (String peerId : node.findPeerIds(replica.getShard())) {
             links.add(new FollowerLink(node, this, store, peerId));
         }
     }

@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
@@ -58,6 +59,13 @@ public final class LocalNode {
 
     public void setTopology(LogTopology topology) {
         this.topology = topology;
+    }
+
+    /** The shard's other replicas. */
+    List<String> findPeerIds(ShardInfo shard) {
+        return shard.replicas().stream()
+                .filter(replicaId -> !replicaId.equals(id))
+                .toList();
     }
 
     @Nullable

@@ -9,7 +9,6 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.runtime.Connection;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +29,7 @@ public final class Replica implements ShardLog.Listener {
 
     private final LocalNode node;
     private final ShardFiles files;
+    private final RepairScheduler repairs;
     private final Runnable changeListener;
     private ShardInfo shard;
     private long segmentBytes;
@@ -39,8 +39,6 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable ShardStore store;
     private @Nullable Leader leader;
     private @Nullable FollowerSession session;
-    private @Nullable SegmentRepair repair;
-    private long repairStartNs;
     private @Nullable String diskError;
     private long unloadedNs;
 
@@ -60,6 +58,7 @@ public final class Replica implements ShardLog.Listener {
         this.node = node;
         this.shard = shard;
         this.files = files;
+        repairs = new RepairScheduler(node, files);
         this.segmentBytes = segmentBytes;
         this.healthy = healthy;
         this.changeListener = changeListener;
@@ -89,11 +88,9 @@ public final class Replica implements ShardLog.Listener {
         } else {
             leader.tick();
         }
-        if (repair != null) {
-            repair.tick();
-        }
         if (store != null) {
-            store.maintainFiles(repair == null || repair.isFinished() ? Long.MAX_VALUE : repair.getBase());
+            repairs.tick(shard, store);
+            store.maintainFiles(repairs.getRetainedPosition());
         }
     }
 
@@ -178,10 +175,7 @@ public final class Replica implements ShardLog.Listener {
             loader.cancel();
             loader = null;
         }
-        if (repair != null) {
-            repair.close();
-            repair = null;
-        }
+        repairs.cancel();
         if (store != null) {
             store.close();
             store = null;
@@ -231,13 +225,8 @@ public final class Replica implements ShardLog.Listener {
 
     @Override
     public void onDamagedSegment(long base) {
-        boolean busy = repair != null
-                && (!repair.isFinished()
-                        || (repair.getBase() == base && node.getElapsedMs(repairStartNs) < RETRY_DELAY_MS));
-        if (!busy && store != null) {
-            repairStartNs = node.getNanoTime();
-            repair = new SegmentRepair(node, shard.id(), getPeerIds(), files, store, base);
-            repair.start();
+        if (store != null) {
+            repairs.requestRepair(shard, store, base);
         }
     }
 
@@ -295,7 +284,7 @@ public final class Replica implements ShardLog.Listener {
             long missingBytes = commitPosition - store.getLog().getSyncedPosition();
             return missingBytes > 0 ? "copying " + missingBytes + " bytes from the leader" : "waiting for a quorum";
         }
-        return repair == null ? null : repair.getFailure();
+        return repairs.getFailure();
     }
 
     /** Takes effect at the next segment. */
@@ -322,10 +311,6 @@ public final class Replica implements ShardLog.Listener {
 
     public @Nullable Leader getLeader() {
         return leader;
-    }
-
-    List<String> getPeerIds() {
-        return shard.replicas().stream().filter(id -> !id.equals(node.getId())).toList();
     }
 
     boolean isHealthy() {

@@ -3,6 +3,7 @@ package dev.gangway.log.replication;
 import dev.gangway.log.partition.IndexRebuilder;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.cluster.ShardInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -32,10 +33,10 @@ final class SegmentRepair {
     private @Nullable String failure;
     private boolean finished;
 
-    SegmentRepair(LocalNode node, int shardId, List<String> peerIds, ShardFiles files, ShardStore store, long base) {
+    SegmentRepair(LocalNode node, ShardInfo shard, ShardFiles files, ShardStore store, long base) {
         this.node = node;
-        this.shardId = shardId;
-        this.peerIds = peerIds;
+        shardId = shard.id();
+        peerIds = node.findPeerIds(shard);
         this.files = files;
         this.store = store;
         this.base = base;
@@ -44,7 +45,6 @@ final class SegmentRepair {
     }
 
     void start() {
-        LOGGER.warn("Repairing the segment at position={} of shardId={}", base, shardId);
         readLocalEntries(base);
     }
 
@@ -85,6 +85,7 @@ final class SegmentRepair {
                 return;
             }
             long nextPosition = position + entries.readableBytes();
+            LOGGER.warn("Repairing position={} of shardId={} from {}", position, shardId, peerIds.get(peerIndex));
             files.writeDurably(base, position, entries.retainedSlice(), () -> readLocalEntries(nextPosition));
             rebuilder.addEntries(entries);
         });

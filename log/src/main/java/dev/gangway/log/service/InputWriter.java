@@ -90,6 +90,9 @@ final class InputWriter {
             entry.setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, -1);
         }
         long producerId = entry.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
+        if (!closedProducerIds.isEmpty()) {
+            closedProducerIds.remove(Long.valueOf(producerId));
+        }
         int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.ALL_PARTITIONS_FLAG)
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
         if (activity.recordAppend(producerId, connectionId, partition, timeMs)) {

@@ -148,7 +148,9 @@ public final class LogService implements CoordinatorSession.Listener {
     }
 
     private void handleShardChange(Shard shard) {
-        partitionService.reportShardChange(shard.getInfo().id());
+        if (shard.pollVisibleChange()) {
+            partitionService.reportShardChange(shard.getInfo().id());
+        }
         if (!heartbeatScheduled
                 && shard.getReplica()
                         .hasChangedSince(lastReports.get(shard.getInfo().id()))) {

@@ -30,6 +30,7 @@ final class Shard {
     private @Nullable InputWriter inputWriter;
     private @Nullable JobWriter jobWriter;
     private boolean hasSpace = true;
+    private long notifiedBatchCount = -1;
     private long retentionNs;
 
     /** {@code changeListener} runs after each commit as leader, and after each change of role. */
@@ -130,6 +131,15 @@ final class Shard {
                 .orElse(Long.MAX_VALUE);
         replica.setSegmentBytes(retention.limitSegmentBytes(configuredSegmentBytes, limitBytes));
         return limitBytes;
+    }
+
+    /** Whether the visible batches or the serving leadership have changed since the last call. */
+    boolean pollVisibleChange() {
+        Leader leader = getServingLeader();
+        long batchCount = leader == null ? -1 : leader.getStore().getIndex().getBatchCount();
+        boolean changed = batchCount != notifiedBatchCount;
+        notifiedBatchCount = batchCount;
+        return changed;
     }
 
     void close() {
