@@ -4,6 +4,7 @@ import dev.gangway.cli.cluster.ClusterCommand;
 import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.ErrorReporter;
 import dev.gangway.cli.command.Help;
+import dev.gangway.cli.demo.DemoCommand;
 import dev.gangway.cli.job.JobCommand;
 import dev.gangway.cli.node.NodeCommand;
 import dev.gangway.cli.topic.TopicCommand;
@@ -54,6 +55,7 @@ public final class GangwayMain {
     public static CommandLine createCommandLine(String... arguments) {
         Map<String, Class<?>> groups = new LinkedHashMap<>();
 
+        groups.put("demo", DemoCommand.class);
         groups.put("cluster", ClusterCommand.class);
         groups.put("topic", TopicCommand.class);
         groups.put("job", JobCommand.class);

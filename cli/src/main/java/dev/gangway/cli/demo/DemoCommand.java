@@ -1,0 +1,77 @@
+package dev.gangway.cli.demo;
+
+import dev.gangway.cli.cluster.ClusterLayout;
+import dev.gangway.cli.cluster.ClusterSettings;
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.command.Help;
+import dev.gangway.protocol.job.JobFileException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code demo} command. */
+@Command(
+        name = "demo",
+        description = "Run the example job under load on a temporary cluster, kill a worker, and verify every row.",
+        footer = Help.EXAMPLE + "demo --rate 20000 --duration 1m")
+public final class DemoCommand implements Callable<Integer> {
+    private static final int WORKER_COUNT = 3;
+    private static final int LOG_NODE_COUNT = 3;
+    /** A host with fewer cores gets one coordinator and a light load, since every JVM compiles its code at once. */
+    private static final int MIN_CORES_FOR_FULL_SIZE = 8;
+
+    private static final long FULL_RATE = 50_000;
+    private static final long LIGHT_RATE = 2_000;
+    private static final Duration MIN_DURATION = Duration.ofSeconds(10);
+
+    private final boolean fullSize = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_FULL_SIZE;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--rate", paramLabel = "N", description = "Events per second (default: from the cores).")
+    private long rate = fullSize ? FULL_RATE : LIGHT_RATE;
+
+    @Option(names = "--duration", paramLabel = "DURATION", description = "Length of the load (default: 25s).")
+    private Duration duration = Duration.ofSeconds(25);
+
+    @Option(names = "--base-port", paramLabel = "P", description = "Use ports from P to P + 999 (default: free ones).")
+    private @Nullable Integer basePort;
+
+    @Override
+    public Integer call() throws IOException, JobFileException {
+        if (rate < 1) {
+            throw CommandException.createUsageError("--rate=" + rate + " must be positive");
+        }
+        if (duration.compareTo(MIN_DURATION) < 0) {
+            throw CommandException.createUsageError("--duration must be at least " + MIN_DURATION.toSeconds() + "s");
+        }
+        ClusterSettings settings =
+                basePort == null ? ClusterLayout.findFreePorts(this::createSettings) : createSettings(basePort);
+
+        // The nodes are detached, so on Ctrl-C the JVM must wait for this thread to stop them.
+        CompletableFuture<Void> cleanup = new CompletableFuture<>();
+        Thread commandThread = Thread.currentThread();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            commandThread.interrupt();
+            cleanup.join();
+        }));
+        try (Demo demo = new Demo(settings, spec.commandLine().getOut())) {
+            return demo.runDemo(rate, duration);
+        } finally {
+            cleanup.complete(null);
+        }
+    }
+
+    /** Any two of the workers have enough slots for the job. */
+    private ClusterSettings createSettings(int port) {
+        return ClusterSettings.createUntuned(
+                WORKER_COUNT, Demo.JOB_SLOT_COUNT / 2, LOG_NODE_COUNT, fullSize ? 3 : 1, port);
+    }
+}
