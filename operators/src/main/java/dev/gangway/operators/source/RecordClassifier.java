@@ -23,8 +23,9 @@ final class RecordClassifier {
     private final TimeDetails timeDetails;
     private final long maxClockSkewMs;
     private final long expiryMs;
-    private final Map<Reason, Long> countsByReason = new EnumMap<>(Reason.class);
+    private final Map<Reason, Long> exceptionCounts = new EnumMap<>(Reason.class);
     private long onTimeCount;
+    private long lateCount;
 
     RecordClassifier(JobSpec job, EventSink sink) {
         this.sink = sink;
@@ -64,7 +65,7 @@ final class RecordClassifier {
         // The event time may be any long, so it takes part in no arithmetic before these comparisons.
         long eventTimeMs = event.getEventTimeMs();
         long watermark = state.watermark.getWatermark();
-        batch.addEventTime(eventTimeMs);
+        batch.addEventTime(eventTimeMs, watermark);
         if (eventTimeMs > appendTimeMs + maxClockSkewMs) {
             String detail = timeDetails.describeFuture(eventTimeMs, appendTimeMs);
             reportException(state, offset, Reason.FUTURE, decoder.getReadableId(), detail);
@@ -79,7 +80,7 @@ final class RecordClassifier {
         long effectiveTime = Math.max(eventTimeMs, watermark);
         if (state.admitRecord(effectiveTime, length)) {
             if (late) {
-                incrementCount(Reason.LATE);
+                lateCount++;
             } else {
                 onTimeCount++;
             }
@@ -105,20 +106,20 @@ final class RecordClassifier {
         long watermark = state.watermark.getWatermark();
         byte[] row = ExceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
         if (state.admitRecord(watermark, row.length)) {
-            incrementCount(reason);
+            exceptionCounts.merge(reason, 1L, Long::sum);
             sink.onException(id, watermark, state.partition, offset, row);
         }
     }
 
-    private void incrementCount(Reason reason) {
-        countsByReason.merge(reason, 1L, Long::sum);
+    long getLateCount() {
+        return lateCount;
     }
 
     long getOnTimeCount() {
         return onTimeCount;
     }
 
-    long getCount(Reason reason) {
-        return countsByReason.getOrDefault(reason, 0L);
+    long getExceptionCount(Reason reason) {
+        return exceptionCounts.getOrDefault(reason, 0L);
     }
 }

@@ -37,19 +37,20 @@ public final class SourceOperator {
         return classifier.getOnTimeCount();
     }
 
+    /** Includes the late copies of earlier events, which deduplication drops without a report. */
     public long getLateCount() {
-        return classifier.getCount(Reason.LATE);
+        return classifier.getLateCount();
     }
 
     public long getExpiredCount() {
-        return classifier.getCount(Reason.EXPIRED);
+        return classifier.getExceptionCount(Reason.EXPIRED);
     }
 
     public long getFutureCount() {
-        return classifier.getCount(Reason.FUTURE);
+        return classifier.getExceptionCount(Reason.FUTURE);
     }
 
     public long getMalformedCount() {
-        return classifier.getCount(Reason.MALFORMED);
+        return classifier.getExceptionCount(Reason.MALFORMED);
     }
 }

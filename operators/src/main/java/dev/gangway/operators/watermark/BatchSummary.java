@@ -9,9 +9,10 @@ public final class BatchSummary {
     boolean firstOfProducer;
     boolean allPartitions;
 
-    /** The range of {@code min(event time, append time)}; empty if no record has a valid event time. */
-    long oldestTimeMs;
+    /** The oldest event time that was not late, or the append time. A copy of an old event says nothing about delay. */
+    long oldestOnTimeMs;
 
+    /** The newest {@code min(event time, append time)}, or {@link Watermarks#MIN} without a valid record. */
     long newestTimeMs;
 
     /**
@@ -25,12 +26,14 @@ public final class BatchSummary {
         this.appendTimeMs = appendTimeMs;
         this.firstOfProducer = firstOfProducer;
         this.allPartitions = allPartitions;
-        oldestTimeMs = appendTimeMs;
+        oldestOnTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
     }
 
-    public void addEventTime(long eventTimeMs) {
-        oldestTimeMs = Math.min(oldestTimeMs, eventTimeMs);
+    public void addEventTime(long eventTimeMs, long watermark) {
+        if (eventTimeMs >= watermark) {
+            oldestOnTimeMs = Math.min(oldestOnTimeMs, eventTimeMs);
+        }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
     }
 }

@@ -133,8 +133,8 @@ final class ProducerActivity {
             }
         } else if (!outageProtected) {
             longGapCount = gapMs > LONG_GAP_MS ? longGapCount + 1 : 0;
-            boolean fresh =
-                    batch.oldestTimeMs >= batch.appendTimeMs - Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+            long delayMs = batch.appendTimeMs - Math.min(batch.oldestOnTimeMs, batch.newestTimeMs);
+            boolean fresh = delayMs <= Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
             if (fresh || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS) {
                 creditMs = gapMs > LONG_GAP_MS ? 0 : Math.max(0, creditMs - GAP_PENALTY_MS);
             }

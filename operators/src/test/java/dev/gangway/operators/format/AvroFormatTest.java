@@ -1,0 +1,140 @@
+package dev.gangway.operators.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.protocol.job.JobSpec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Random;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.util.RandomData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AvroFormatTest {
+    private static final String ALL_TYPES = """
+            {'type': 'record', 'name': 'Other', 'fields': [
+              {'name': 'a', 'type': 'null'}, {'name': 'b', 'type': 'boolean'}, {'name': 'c', 'type': 'int'},
+              {'name': 'd', 'type': 'float'}, {'name': 'e', 'type': 'double'}, {'name': 'f', 'type': 'bytes'},
+              {'name': 'g', 'type': {'type': 'map', 'values': {'type': 'array', 'items': ['string', 'long']}}},
+              {'name': 'h', 'type': {'type': 'enum', 'name': 'E', 'symbols': ['X', 'Y']}},
+              {'name': 'i', 'type': {'type': 'fixed', 'name': 'F', 'size': 3}},
+              {'name': 'j', 'type': ['null', 'Other']}]}
+            """;
+
+    private static String createSchema(String otherType, String cardType, String timeType) {
+        return ("{'type': 'record', 'name': 'Event', 'fields': [{'name': 'other', 'type': " + otherType
+                        + "}, {'name': 'card', 'type': " + cardType + "}, {'name': 'id', 'type': 'long'},"
+                        + "{'name': 'time', 'type': " + timeType + "}]}")
+                .replace('\'', '"');
+    }
+
+    private static DecodedEvent decodeHex(EventDecoder decoder, String hex) {
+        byte[] value = HexFormat.of().parseHex(hex.replace(" ", ""));
+        return decoder.decodeValue(value, 0, value.length);
+    }
+
+    private static EventDecoder createDecoder(String schema) {
+        return EventDecoder.create(SourceJobs.createAvroJob(schema));
+    }
+
+    @Test
+    void agreesWithTheAvroLibraryOnEveryType() throws IOException {
+        Schema schema = new Schema.Parser().parse(createSchema(ALL_TYPES, "'string'", "'long'"));
+        EventDecoder decoder = createDecoder(schema.toString());
+        Random random = new Random(1);
+        for (Object datum : new RandomData(schema, 500, 1)) {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            Encoder encoder = random.nextBoolean()
+                    ? EncoderFactory.get().binaryEncoder(output, null)
+                    : EncoderFactory.get().blockingBinaryEncoder(output, null);
+            new GenericDatumWriter<>(schema).write(datum, encoder);
+            encoder.flush();
+            byte[] value = output.toByteArray();
+
+            DecodedEvent event = decoder.decodeValue(value, 0, value.length);
+            GenericRecord expected = (GenericRecord) datum;
+            assertThat(event.getId().getLong()).isEqualTo(expected.get("id"));
+            assertThat(event.getWindowKey(0).formatText())
+                    .isEqualTo(expected.get("card").toString());
+            assertThat(event.getEventTimeMs()).isEqualTo(expected.get("time"));
+            assertThatThrownBy(() -> decoder.decodeValue(value, 0, random.nextInt(value.length)))
+                    .isInstanceOf(MalformedDataException.class);
+            assertThatThrownBy(() -> decoder.decodeValue(Arrays.copyOf(value, value.length + 1), 0, value.length + 1))
+                    .hasMessageContaining("1 trailing bytes");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    'int'                                               | 53       | -42  | 53
+                    ['null', 'long']                                    | 02 54    | 42   | 54
+                    ['string', 'null']                                  | 00043432 | 42   | 043432
+                    'bytes'                                             | 04 00ff  | 00ff | 0400ff
+                    {'type': 'fixed', 'name': 'F', 'size': 2}           | 00ff     | 00ff | 00ff
+                    {'type': 'enum', 'name': 'E', 'symbols': ['X','Y']} | 02       | Y    | 02
+                    """)
+    void countRowKeepsTheTypeOfTheKey(String cardType, String inputHex, String expectedText, String expectedHex) {
+        JobSpec job = SourceJobs.createAvroJob(createSchema("'null'", cardType, "'long'"));
+        Key key = decodeHex(EventDecoder.create(job), inputHex + "02 04").getWindowKey(0);
+
+        assertThat(key.formatText()).isEqualTo(expectedText);
+        ByteWriter row = CountRowEncoder.create(job, job.windows().get(0)).encodeRow(key, 3, new long[] {4});
+        assertThat(HexFormat.of().formatHex(row.toByteArray())).isEqualTo(expectedHex + "0608");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    {'type': 'long', 'logicalType': 'timestamp-micros'}           | 9e1f     | 1
+                    {'type': 'long', 'logicalType': 'timestamp-nanos'}            | 01       | -1
+                    ['null', {'type': 'long', 'logicalType': 'timestamp-millis'}] | 02 54    | 42
+                    'string'                                                      | 04 3432  | 42
+                    """)
+    void convertsTimeToMilliseconds(String timeType, String hex, long expectedMs) {
+        EventDecoder decoder = createDecoder(createSchema("'null'", "'long'", timeType));
+        assertThat(decodeHex(decoder, "02 02" + hex).getEventTimeMs()).isEqualTo(expectedMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                    'boolean'                          | 02                   | boolean is neither 0 nor 1
+                    'int'                              | 8080808010           | int exceeds 32 bits
+                    'long'                             | ffffffffffffffffff02 | varint exceeds 64 bits
+                    'string'                           | 04 c080              | invalid UTF-8
+                    'bytes'                            | 01                   | negative length
+                    'bytes'                            | feffffffffffffff7f   | truncated data
+                    ['null', 'long']                   | 04                   | union branch index is out of range
+                    {'type': 'array', 'items': 'long'} | feffffffffffffff7f   | truncated data
+                    """)
+    void validatesUnusedFields(String type, String hex, String expectedDetail) {
+        EventDecoder decoder = createDecoder(createSchema(type, "'long'", "'long'"));
+        assertThatThrownBy(() -> decodeHex(decoder, hex + "020202")).hasMessage("field other: " + expectedDetail);
+    }
+
+    @Test
+    void boundsWorkForEmptyElementsAndRecursion() {
+        EventDecoder nulls = createDecoder(createSchema("{'type': 'array', 'items': 'null'}", "'long'", "'long'"));
+        assertThat(decodeHex(nulls, "feffffffffffffff7f 00 020254").getEventTimeMs())
+                .isEqualTo(42);
+
+        String list = "{'type': 'record', 'name': 'L', 'fields': [{'name': 'next', 'type': ['null', 'L']}]}";
+        EventDecoder recursive = createDecoder(createSchema(list, "'long'", "'long'"));
+        assertThatThrownBy(() -> decodeHex(recursive, "02".repeat(100_000))).hasMessageContaining("nested");
+    }
+
+    @Test
+    void readsTheIdAfterANullKey() {
+        EventDecoder decoder = createDecoder(createSchema("'null'", "['null', 'long']", "'long'"));
+        assertThatThrownBy(() -> decodeHex(decoder, "00 54 02")).hasMessage("field card: value is null");
+        assertThat(decoder.getReadableId().getLong()).isEqualTo(42);
+    }
+}

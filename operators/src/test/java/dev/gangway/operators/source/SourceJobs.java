@@ -1,0 +1,46 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs that deduplicate by {@code id}, count by {@code card} and read the event time from {@code time}. */
+public final class SourceJobs {
+    public static final long DISORDER_MS = 50;
+    public static final long RETENTION_MS = 300_000;
+    public static final long WINDOW_SIZE_MS = 10_000;
+
+    private SourceJobs() {}
+
+    public static JobSpec createJsonJob() {
+        return createJob(null, JobSpec.Mode.LIVE, true);
+    }
+
+    public static JobSpec createAvroJob(String schema) {
+        return createJob(schema, JobSpec.Mode.LIVE, true);
+    }
+
+    public static JobSpec createJob(@Nullable String schema, JobSpec.Mode mode, boolean deduplicate) {
+        JobSpec.Format format = schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
+        return new JobSpec(
+                "job",
+                1,
+                1,
+                1,
+                new JobSpec.Source(
+                        "input",
+                        format,
+                        schema,
+                        "time",
+                        DISORDER_MS,
+                        60_000,
+                        2000,
+                        45_000,
+                        mode,
+                        JobSpec.Source.EARLIEST),
+                deduplicate ? new JobSpec.Deduplicate("id", RETENTION_MS, "unique") : null,
+                List.of(new JobSpec.Window(
+                        1, "card", List.of(WINDOW_SIZE_MS), List.of("count_10s"), 1, JobSpec.Emit.ON_EVENT, "counts")),
+                "exceptions");
+    }
+}

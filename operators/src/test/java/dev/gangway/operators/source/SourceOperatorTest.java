@@ -1,0 +1,174 @@
+package dev.gangway.operators.source;
+
+import static dev.gangway.operators.source.InputBatches.createBatch;
+import static dev.gangway.operators.source.InputBatches.encodeEvent;
+import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
+import static dev.gangway.operators.source.SourceJobs.RETENTION_MS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.operators.source.CollectingSink.Result;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SourceOperatorTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long WATERMARK = NOW - DISORDER_MS;
+
+    private final CollectingSink sink = new CollectingSink();
+    private SourceOperator source = new SourceOperator(SourceJobs.createJsonJob(), sink);
+
+    private static List<byte[]> encodeEvents(long... eventTimes) {
+        return LongStream.of(eventTimes).mapToObj(time -> encodeEvent(1, time)).toList();
+    }
+
+    private PartitionReader readEvents(long... eventTimes) {
+        PartitionReader reader = source.startReader(0, 0, eventTimes.length);
+        reader.read(createBatch(0, NOW, encodeEvents(eventTimes)), List.of(), NOW);
+        return reader;
+    }
+
+    @Test
+    void classifiesAtEachBoundary() {
+        readEvents(
+                NOW + 60_001,
+                NOW + 60_000,
+                WATERMARK,
+                WATERMARK - 1,
+                WATERMARK - RETENTION_MS,
+                WATERMARK - RETENTION_MS - 1);
+
+        assertThat(sink.getClasses()).containsExactly("future", "on_time", "on_time", "late", "late", "expired");
+        assertThat(sink.results)
+                .extracting(Result::effectiveTime)
+                .containsExactly(WATERMARK, NOW + 60_000, WATERMARK, WATERMARK, WATERMARK, WATERMARK);
+        assertThat(List.of(
+                        source.getOnTimeCount(),
+                        source.getLateCount(),
+                        source.getFutureCount(),
+                        source.getExpiredCount()))
+                .containsExactly(2L, 2L, 1L, 1L);
+    }
+
+    @Test
+    void hintsAtTheUnitOfExtremeTimes() {
+        PartitionReader reader =
+                readEvents(NOW / 1000, NOW * 1000, NOW * 1_000_000, 0, -1, Long.MIN_VALUE, Long.MAX_VALUE);
+
+        assertThat(sink.getClasses())
+                .containsExactly("expired", "future", "future", "expired", "expired", "expired", "future");
+        assertThat(sink.results.get(0).detail()).contains("like seconds");
+        assertThat(sink.results.get(1).detail()).contains("like microseconds");
+        assertThat(sink.results.get(2).detail()).contains("like nanoseconds");
+        assertThat(sink.results.get(3).detail()).contains("mode: backfill");
+        assertThat(sink.results).extracting(Result::id).containsOnly("1");
+        assertThat(reader.getWatermark()).isEqualTo(WATERMARK);
+    }
+
+    @Test
+    void expiresByLargestWindowWithoutDeduplication() {
+        source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.LIVE, false), sink);
+        readEvents(WATERMARK - SourceJobs.WINDOW_SIZE_MS, WATERMARK - SourceJobs.WINDOW_SIZE_MS - 1);
+
+        assertThat(sink.getClasses()).containsExactly("late", "expired");
+        assertThat(sink.results.get(1).id()).isNull();
+    }
+
+    @Test
+    void reportsEachMalformedRecordAndKeepsTheOthers() {
+        String valid = new String(encodeEvent(1, NOW), ISO_8859_1);
+        List<byte[]> values = Arrays.stream(new String[] {
+                    valid.substring(0, 18),
+                    valid,
+                    valid.replace("7", "\"\u00ff\""),
+                    null,
+                    "",
+                    valid.replace("\"id\"", "\"other\""),
+                    valid + valid,
+                    valid
+                })
+                .map(text -> text == null ? null : text.getBytes(ISO_8859_1))
+                .toList();
+        source.startReader(0, 0, 0).read(createBatch(0, NOW, values), List.of(), NOW);
+
+        assertThat(sink.results)
+                .containsExactly(
+                        new Result(0, "malformed", WATERMARK, "1", "truncated JSON: expected a closing quote"),
+                        new Result(1, "on_time", NOW, "1", ""),
+                        new Result(2, "malformed", WATERMARK, "1", "field card: invalid UTF-8"),
+                        new Result(3, "malformed", WATERMARK, null, "value is null"),
+                        new Result(4, "malformed", WATERMARK, null, "value is empty"),
+                        new Result(5, "malformed", WATERMARK, null, "field id: missing"),
+                        new Result(6, "malformed", WATERMARK, "1", "trailing bytes after the JSON object"),
+                        new Result(7, "on_time", NOW, "1", ""));
+        assertThat(source.getMalformedCount()).isEqualTo(6);
+    }
+
+    @Test
+    void followsTheClockWithOnlyMalformedRecords() {
+        PartitionReader reader = source.startReader(0, 0, 0);
+        for (int index = 0; index < 100; index++) {
+            long timeMs = NOW + 50L * index;
+            reader.read(createBatch(index, timeMs, List.of(new byte[1])), List.of(), timeMs);
+            assertThat(reader.getWatermark()).isEqualTo(timeMs - DISORDER_MS);
+        }
+    }
+
+    @Test
+    void backfillFollowsEventTimeAndFinishes() {
+        source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
+        PartitionReader reader = source.startReader(0, 0, 5);
+        reader.read(createBatch(0, NOW, encodeEvents(Long.MIN_VALUE, 1000, Long.MAX_VALUE, 949)), List.of(), NOW);
+        assertThat(reader.getWatermark()).isEqualTo(950);
+        reader.read(createBatch(4, NOW, encodeEvents(950, 2000)), List.of(), NOW);
+
+        assertThat(sink.getClasses()).containsExactly("expired", "on_time", "future", "late", "on_time");
+        assertThat(reader.getWatermark()).isEqualTo(Watermarks.MAX);
+        SourceCheckpoint checkpoint = reader.takeCheckpoint(Watermarks.MAX);
+        assertThat(source.restoreReader(checkpoint, 0).getWatermark()).isEqualTo(Watermarks.MAX);
+        assertThat(source.startReader(1, 3, 3).getWatermark()).isEqualTo(Watermarks.MAX);
+    }
+
+    @Test
+    void startsInsideABatchAndRefusesAGap() {
+        PartitionReader reader = source.startReader(0, 2, 0);
+        reader.read(createBatch(0, NOW, encodeEvents(NOW, NOW, NOW)), List.of(), NOW);
+
+        assertThat(sink.results).extracting(Result::offset).containsExactly(2L);
+        assertThatThrownBy(() -> reader.read(createBatch(4, NOW, encodeEvents(NOW)), List.of(), NOW))
+                .hasMessageContaining("nextOffset=3");
+    }
+
+    @Test
+    void limitsEpochsByBytesAndSkipsIdleTime() {
+        PartitionReader reader = source.startReader(0, 0, 0);
+        int recordBytes = encodeEvent(1, NOW).length + 16;
+        for (int index = 0; index < 1000; index++) {
+            long[] times = new long[100];
+            Arrays.fill(times, NOW + index);
+            reader.read(createBatch(100L * index, NOW + index, encodeEvents(times)), List.of(), NOW + index);
+        }
+        reader.read(Unpooled.EMPTY_BUFFER, List.of(), NOW + 3_600_000);
+
+        assertThat(reader.getBytesAfter(NOW + 500)).isBetween(49_000L * recordBytes, 51_000L * recordBytes);
+        assertThat(reader.limitWatermark(Watermarks.MIN, 10_000L * recordBytes)).isBetween(NOW + 95, NOW + 105);
+        assertThat(reader.limitWatermark(NOW + 500, 1)).isBetween(NOW + 501, NOW + 503);
+        assertThat(reader.limitWatermark(NOW + 950, 10_000L * recordBytes)).isEqualTo(reader.getWatermark());
+        assertThat(reader.takeCheckpoint(NOW + 500).offset()).isBetween(35_000L, 50_000L);
+        assertThat(reader.takeCheckpoint(reader.getWatermark()).offset()).isEqualTo(100_000);
+        assertThat(reader.getBytesAfter(Watermarks.MIN)).isZero();
+    }
+
+    @Test
+    void refusesUnknownCheckpointVersion() {
+        assertThatThrownBy(() -> source.restoreReader(new SourceCheckpoint(0, 0, new byte[] {9}), 0))
+                .hasMessageContaining("version=9");
+    }
+}

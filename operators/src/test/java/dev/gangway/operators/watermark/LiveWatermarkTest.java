@@ -1,0 +1,209 @@
+package dev.gangway.operators.watermark;
+
+import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.watermark.TrafficModel.Partitioner;
+import dev.gangway.protocol.log.LogEvent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LiveWatermarkTest {
+    private static final long PRODUCER_ID = 7;
+
+    private final PartitionWatermark watermark = createWatermark();
+    private final BatchSummary batch = new BatchSummary();
+    private long nowMs = 1_000_000;
+    private long newestMs;
+    private int lateCount;
+
+    private static PartitionWatermark createWatermark() {
+        return PartitionWatermark.create(SourceJobs.createJsonJob().source());
+    }
+
+    private void advanceTime(long durationMs) {
+        nowMs += durationMs;
+        watermark.advanceClock(nowMs);
+    }
+
+    private void appendEvent(long eventTimeMs, boolean allPartitions) {
+        watermark.advanceClock(nowMs);
+        lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
+        batch.reset(PRODUCER_ID, nowMs, false, allPartitions);
+        batch.addEventTime(eventTimeMs, watermark.getWatermark());
+        watermark.observeBatch(batch);
+        newestMs = eventTimeMs;
+    }
+
+    private void produceSteadily(long durationMs, long gapMs, boolean allPartitions) {
+        appendEvent(nowMs, false);
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += gapMs) {
+            advanceTime(gapMs);
+            appendEvent(nowMs, allPartitions);
+        }
+    }
+
+    private void drainBacklog(long gapMs) {
+        while (newestMs < nowMs) {
+            advanceTime(gapMs);
+            appendEvent(Math.min(nowMs, newestMs + 2 * gapMs), false);
+        }
+    }
+
+    private void reportOutage(long durationMs) {
+        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.OUTAGE, nowMs + durationMs, nowMs, -1));
+        advanceTime(durationMs);
+    }
+
+    private void assertHeld() {
+        assertThat(watermark.getWatermark()).isEqualTo(newestMs - DISORDER_MS);
+        assertThat(watermark.getHoldingProducerId()).isEqualTo(PRODUCER_ID);
+    }
+
+    private void assertFollowsClock() {
+        assertThat(watermark.getWatermark()).isEqualTo(nowMs - DISORDER_MS);
+    }
+
+    @Test
+    void activeProducerHoldsUntilProducerTimeout() {
+        produceSteadily(1000, 50, true);
+        advanceTime(2000);
+        assertHeld();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"201, true", "10, false"})
+    void occasionalOrStickyProducerHoldsNothing(long gapMs, boolean allPartitions) {
+        produceSteadily(5000, gapMs, allPartitions);
+        advanceTime(100);
+        assertFollowsClock();
+    }
+
+    @Test
+    void producerThatBecomesOccasionalHoldsNothing() {
+        produceSteadily(5000, 10, true);
+        produceSteadily(201, 201, true);
+        advanceTime(100);
+        assertFollowsClock();
+    }
+
+    @Test
+    void repeatedPausesWithBacklogMakeNothingLate() {
+        produceSteadily(1000, 50, true);
+        for (long drainGapMs : new long[] {5, 50, 150}) {
+            advanceTime(1500);
+            drainBacklog(drainGapMs);
+        }
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
+    void fastClockMovesNothing() {
+        produceSteadily(1000, 10, true);
+        appendEvent(nowMs + 30_000, true);
+        advanceTime(0);
+        assertFollowsClock();
+    }
+
+    @Test
+    void closedProducerHoldsNothing() {
+        produceSteadily(1000, 10, true);
+        reportOutage(1000);
+        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs + 1, nowMs + 1, PRODUCER_ID));
+        advanceTime(300);
+        assertFollowsClock();
+    }
+
+    @Test
+    void outageWaitsOnceForInactiveProducers() {
+        advanceTime(0);
+        long watermarkBefore = watermark.getWatermark();
+        reportOutage(5);
+        advanceTime(LiveWatermark.OUTAGE_WAIT_MS - 1);
+        assertThat(watermark.getWatermark()).isEqualTo(watermarkBefore);
+        reportOutage(5);
+        assertFollowsClock();
+    }
+
+    @Test
+    void outageProtectsProducerUntilItHasCaughtUp() {
+        produceSteadily(1000, 50, true);
+        advanceTime(800);
+        reportOutage(600_000);
+        advanceTime(30_000);
+        assertHeld();
+        while (nowMs - newestMs > 1000) {
+            advanceTime(400);
+            appendEvent(newestMs + 800, false);
+        }
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+
+        advanceTime(2000);
+        assertHeld();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void outageProtectsProducerThatStallsWhileItIsRepeated() {
+        produceSteadily(1000, 10, true);
+        for (int count = 0; count < 500; count++) {
+            reportOutage(1);
+            if (count < 20) {
+                produceSteadily(190, 10, true);
+            } else {
+                advanceTime(190);
+            }
+        }
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
+    void givesUpAfterFailoverTimeout() {
+        produceSteadily(1000, 10, true);
+        reportOutage(1000);
+        advanceTime(45_000);
+        assertHeld();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void outageDoesNotProtectProducerThatHadTimedOut() {
+        produceSteadily(1000, 10, true);
+        advanceTime(2001);
+        reportOutage(1000);
+        advanceTime(LiveWatermark.OUTAGE_WAIT_MS);
+        assertFollowsClock();
+    }
+
+    @Test
+    void modelledPauseMakesNothingLate() {
+        TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, 16, 4, 1000);
+        assertThat(model.runTraffic(LiveWatermarkTest::createWatermark, 10_000).lateShare())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "STICKY_BYTES, 1000, 4",
+        "STICKY_BYTES, 1000, 150",
+        "STICKY_BYTES, 100000, 8",
+        "STICKY_BYTES, 100000, 16",
+        "STICKY_TIME, 1000, 4",
+        "STICKY_TIME, 100000, 16",
+        "HASH, 10000, 150"
+    })
+    void modelledSteadyTrafficLeavesLatencyBudget(Partitioner partitioner, int eventsPerSecond, int partitionCount) {
+        TrafficModel.Outcome outcome = new TrafficModel(partitioner, eventsPerSecond, partitionCount, 1, 0)
+                .runTraffic(LiveWatermarkTest::createWatermark, 20_000);
+        assertThat(outcome.lateShare()).isZero();
+        assertThat(outcome.p99LagMs()).isLessThan(190);
+    }
+}
