@@ -2,6 +2,7 @@ package dev.gangway.log.partition;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ public final class JobProgress {
     private List<UndecidedBatch> undecidedBatches = new ArrayList<>();
     private long attempt;
     private long committedEpoch;
+    private boolean dataLost;
+    private long[] lastEpochBySlot = new long[0];
 
     private record UndecidedBatch(long epoch, StoredBatch batch) {}
 
@@ -27,6 +30,16 @@ public final class JobProgress {
         return nextSequenceByMember.getOrDefault(memberIndex, 0L);
     }
 
+    /** Whether the shard has provably lost a committed epoch. It stays so. */
+    public boolean isDataLost() {
+        return dataLost;
+    }
+
+    /** Whether the partition has an undecided batch of a later epoch, behind which a commit would leave a gap. */
+    public boolean hasLaterEpoch(int slot, long epoch) {
+        return slot < lastEpochBySlot.length && lastEpochBySlot[slot] > Math.max(epoch, committedEpoch);
+    }
+
     /** The position of the oldest undecided batch, or {@code fallback}. */
     long findOldestUndecidedPosition(long fallback) {
         return undecidedBatches.isEmpty()
@@ -38,8 +51,16 @@ public final class JobProgress {
         long epoch = body.readLong();
         nextSequenceByMember.merge(body.readInt(), 1L, Long::sum);
         for (int batchCount = body.readInt(); batchCount > 0; batchCount--) {
-            undecidedBatches.add(new UndecidedBatch(epoch, partitions.addBatch(body, entryPosition)));
+            addBatch(epoch, partitions.addBatch(body, entryPosition));
         }
+    }
+
+    private void addBatch(long epoch, StoredBatch batch) {
+        undecidedBatches.add(new UndecidedBatch(epoch, batch));
+        if (batch.slot() >= lastEpochBySlot.length) {
+            lastEpochBySlot = Arrays.copyOf(lastEpochBySlot, 2 * batch.slot() + 1);
+        }
+        lastEpochBySlot[batch.slot()] = epoch;
     }
 
     /** Returns the batches that the commit decides, in log order. */
@@ -58,13 +79,15 @@ public final class JobProgress {
         return decidedBatches;
     }
 
-    /** Commits the previous attempt up to {@code baseEpoch}, discards its other batches, and returns the committed ones. */
-    List<StoredBatch> fenceAttempt(long newAttempt, long baseEpoch, PartitionTable partitions) {
-        List<StoredBatch> decidedBatches = commitEpoch(baseEpoch, partitions);
+    /** Commits the previous attempt up to the base epoch, discards its other batches, and returns the committed ones. */
+    List<StoredBatch> fenceAttempt(ByteBuf body, PartitionTable partitions) {
+        attempt = body.readLong();
+        List<StoredBatch> decidedBatches = commitEpoch(body.readLong(), partitions);
+        dataLost |= body.readBoolean();
+        Arrays.fill(lastEpochBySlot, 0);
         undecidedBatches.clear();
         partitions.discardUndecidedBatches();
         nextSequenceByMember.clear();
-        attempt = newAttempt;
         return decidedBatches;
     }
 
@@ -72,17 +95,21 @@ public final class JobProgress {
         JobProgress progress = new JobProgress();
         progress.attempt = input.readLong();
         progress.committedEpoch = input.readLong();
+        progress.dataLost = input.readBoolean();
         for (int memberCount = input.readInt(); memberCount > 0; memberCount--) {
             progress.nextSequenceByMember.put(input.readInt(), input.readLong());
         }
         for (int batchCount = input.readInt(); batchCount > 0; batchCount--) {
-            progress.undecidedBatches.add(new UndecidedBatch(input.readLong(), StoredBatch.read(input)));
+            progress.addBatch(input.readLong(), StoredBatch.read(input));
         }
         return progress;
     }
 
     void write(ByteBuf output) {
-        output.writeLong(attempt).writeLong(committedEpoch).writeInt(nextSequenceByMember.size());
+        output.writeLong(attempt)
+                .writeLong(committedEpoch)
+                .writeBoolean(dataLost)
+                .writeInt(nextSequenceByMember.size());
         nextSequenceByMember.forEach(
                 (member, sequence) -> output.writeInt(member).writeLong(sequence));
         output.writeInt(undecidedBatches.size());

@@ -43,7 +43,7 @@ public final class ShardState {
             }
             case EVENTS -> events = readEvents(body, Entries.getClockMs(entry));
             case JOB_BATCHES -> job.addBatches(body, position, partitions);
-            case FENCE -> batches = job.fenceAttempt(body.readLong(), body.readLong(), partitions);
+            case FENCE -> batches = job.fenceAttempt(body, partitions);
             case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
             case TRIM -> logStart = LogStart.read(body);
             case CLOCK, JOIN -> {}

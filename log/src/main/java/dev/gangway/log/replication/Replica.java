@@ -284,7 +284,7 @@ public final class Replica implements ShardLog.Listener {
             long missingBytes = commitPosition - store.getLog().getSyncedPosition();
             return missingBytes > 0 ? "copying " + missingBytes + " bytes from the leader" : "waiting for a quorum";
         }
-        return repairs.getFailure();
+        return store.getState().getJob().isDataLost() ? "committed epochs are lost" : repairs.getFailure();
     }
 
     /** Takes effect at the next segment. */

@@ -28,7 +28,11 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
         if (index.getAttempt() < request.attempt() || index.getCommittedEpoch() < request.epoch()) {
             return false;
         }
-        readBatches(leader.getStore());
+        if (leader.getStore().getState().getJob().isDataLost()) {
+            responder.sendDataLost(leader, request.shardId());
+        } else {
+            readBatches(leader.getStore());
+        }
         return true;
     }
 

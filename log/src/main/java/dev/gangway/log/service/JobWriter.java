@@ -16,6 +16,7 @@ import io.netty.util.collection.LongObjectHashMap;
 /** Builds the entries of a job's shard during one term: workers' batches, fences and epoch commits. */
 final class JobWriter {
     private static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
+    private static final int MAX_BODY_BYTES = Entries.MAX_BYTES - Entries.HEADER_BYTES - 2 * Long.BYTES;
 
     private final Leader leader;
     private final ShardState state;
@@ -30,9 +31,13 @@ final class JobWriter {
     /** Replicates the coordinator's decisions. Readers see their effect only then, so every later leader has it. */
     void applyCommit(JobCommit commit) {
         if (commit.attempt() > state.getJob().getAttempt()) {
-            append(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES)
+            // An attempt commits nothing before its fence is replicated, so a commit without a fence proves a loss.
+            boolean dataLost = commit.committedEpoch() > commit.baseEpoch()
+                    || (state.getJob().getAttempt() == 0 && commit.baseEpoch() > 0);
+            append(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
                     .writeLong(commit.attempt())
-                    .writeLong(commit.baseEpoch()));
+                    .writeLong(commit.baseEpoch())
+                    .writeBoolean(dataLost));
         }
         if (commit.attempt() == state.getJob().getAttempt()
                 && commit.committedEpoch() > state.getJob().getCommittedEpoch()) {
@@ -69,10 +74,9 @@ final class JobWriter {
     /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
     static void validatePayload(LogRequest.Append request, ByteBuf payload) {
         int batchCount = request.partitions().length;
-        if (request.topicIds().length != batchCount
-                || payload.readableBytes() + (long) batchCount * BATCH_PREFIX_BYTES > Entries.MAX_BYTES - 64) {
-            throw new MalformedFrameException("append of " + payload.readableBytes() + " bytes has "
-                    + request.topicIds().length + " topicIds and " + batchCount + " partitions, or is too large");
+        if (payload.readableBytes() + (long) batchCount * BATCH_PREFIX_BYTES > MAX_BODY_BYTES) {
+            throw new MalformedFrameException(
+                    "append of " + payload.readableBytes() + " bytes exceeds " + MAX_BODY_BYTES);
         }
         int index = payload.readerIndex();
         for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {

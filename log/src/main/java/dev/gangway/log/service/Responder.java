@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.Connection;
@@ -38,6 +39,13 @@ record Responder(ByteBufAllocator allocator, Connection connection, long request
 
     void sendNotLeader(int shardId) {
         sendRetry("this node is not the serving leader of shardId=" + shardId);
+    }
+
+    /** A deposed leader may lack a fence too, so the loss is final only once the leader is confirmed. */
+    void sendDataLost(Leader leader, int shardId) {
+        leader.confirmLeadership(confirmed -> sendFailure(
+                confirmed ? LogResponse.Code.OUT_OF_RANGE : LogResponse.Code.RETRY,
+                "every replica of shardId=" + shardId + " has lost committed epochs"));
     }
 
     void sendReadFailure(int shardId) {

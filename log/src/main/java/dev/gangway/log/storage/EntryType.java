@@ -14,7 +14,7 @@ public enum EntryType {
     EVENTS(4),
     /** Body: epoch, member index, batch count, then topic id, partition and record batch for each. */
     JOB_BATCHES(5),
-    /** Body: attempt, base epoch. */
+    /** Body: attempt, base epoch, and whether the shard has lost committed epochs. */
     FENCE(6),
     /** Body: the committed epoch of the fenced attempt. */
     COMMIT(7),

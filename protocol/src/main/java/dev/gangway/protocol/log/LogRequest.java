@@ -2,6 +2,7 @@ package dev.gangway.protocol.log;
 
 import dev.gangway.protocol.wire.MessageCodec;
 import java.util.List;
+import java.util.Objects;
 
 /** Requests from a worker to a shard's leader. Responses may arrive in any order. */
 public sealed interface LogRequest {
@@ -15,6 +16,7 @@ public sealed interface LogRequest {
      * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record
      * batch for each element of {@code topicIds} and {@code partitions}, in order; a partition may repeat. The log
      * assigns offsets and keeps the batches' timestamps. A leader that has not yet fenced {@code attempt} waits for it.
+     * Each partition's batches must arrive in epoch order. Gets {@code OUT_OF_RANGE} if the shard has lost committed data.
      *
      * @param sequence counts from 0 for each (shard, attempt, memberIndex). A repeated sequence is acknowledged, once
      *     durable, without a second append; one after a gap gets {@code RETRY}
@@ -28,7 +30,14 @@ public sealed interface LogRequest {
             long sequence,
             int[] topicIds,
             int[] partitions)
-            implements LogRequest {}
+            implements LogRequest {
+        public Append {
+            if (topicIds.length != partitions.length) {
+                throw new IllegalArgumentException(
+                        "topicIds.length=" + topicIds.length + " must equal partitions.length=" + partitions.length);
+            }
+        }
+    }
 
     /**
      * Reads partitions of one input shard. Answered at once with whatever is durable. While such requests arrive, the
@@ -37,7 +46,11 @@ public sealed interface LogRequest {
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      */
     record FetchInput(long requestId, int shardId, int topicId, long topologyVersion, List<InputPosition> positions)
-            implements LogRequest {}
+            implements LogRequest {
+        public FetchInput {
+            positions = List.copyOf(positions);
+        }
+    }
 
     /**
      * A reader's position.
@@ -67,5 +80,9 @@ public sealed interface LogRequest {
     /** Finds the first offset with an append time of at least {@code timestampMs}, or else the end offset. */
     record ResolveOffsets(
             long requestId, int shardId, int topicId, long topologyVersion, int[] partitions, long timestampMs)
-            implements LogRequest {}
+            implements LogRequest {
+        public ResolveOffsets {
+            Objects.requireNonNull(partitions, "partitions");
+        }
+    }
 }

@@ -1,0 +1,108 @@
+package dev.gangway.log;
+
+import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
+import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_SHARD;
+import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest {
+    private final LogCluster cluster = new LogCluster(1);
+
+    private ProduceResult produce(int producerEpoch, int sequence, int recordCount) {
+        return cluster.produce(1, 0, TestBatches.create(5, producerEpoch, sequence, recordCount, 0, sequence, 0));
+    }
+
+    @Test
+    void answersRetryWithOriginalOffsetAfterFailoverAndRestart() {
+        cluster.produceBatches(0, 3);
+        ProduceResult first = produce(0, 0, 2);
+        for (int sequence = 2; sequence < 6; sequence++) {
+            produce(0, sequence, 1);
+        }
+        cluster.produceBatches(0, 40);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.awaitHealthy();
+
+        assertThat(produce(0, 0, 2)).isEqualTo(first);
+        assertThat(produce(0, 6, 1).baseOffset()).isEqualTo(49);
+        assertThat(produce(0, 0, 2).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+    }
+
+    @Test
+    void refusesGapsAndStaleEpochs() {
+        assertThat(produce(0, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produce(0, 0, 1).status()).isEqualTo(Status.OK);
+        assertThat(produce(0, 2, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produce(1, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produce(1, 0, 1).baseOffset()).isEqualTo(1);
+        assertThat(produce(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
+    }
+
+    @Test
+    void wrapsSequenceNumbers() {
+        produce(0, 0, Integer.MAX_VALUE);
+        assertThat(produce(0, Integer.MAX_VALUE, 3).status()).isEqualTo(Status.OK);
+        assertThat(produce(0, 2, 1).baseOffset()).isEqualTo(Integer.MAX_VALUE + 3L);
+        assertThat(cluster.readAll(INPUT_TOPIC, 0)).hasSize(3);
+    }
+
+    @Test
+    void identifiesProducerWithoutIdByConnection() {
+        for (long connectionId : new long[] {1, 2, 1}) {
+            cluster.produce(connectionId, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0));
+        }
+        List<Long> ids = cluster.readAll(INPUT_TOPIC, 0).stream()
+                .map(TestBatches.Batch::producerId)
+                .toList();
+        assertThat(ids.get(0)).isPositive().isEqualTo(ids.get(2)).isNotEqualTo(ids.get(1));
+    }
+
+    @Test
+    void flagsBatchOnlyIfProducerRecentlyWroteEveryPartition() {
+        cluster.produceBatches(0, 1);
+        cluster.produceBatches(1, 1);
+        cluster.produceBatches(0, 1);
+        cluster.runForMs(250);
+        cluster.produceBatches(0, 1);
+        assertThat(cluster.readAll(INPUT_TOPIC, 0))
+                .extracting(batch -> (batch.attributes() & RecordBatches.ALL_PARTITIONS_FLAG) != 0)
+                .containsExactly(false, true, false);
+    }
+
+    @Test
+    void findsOffsetByTimeInSealedSegments() {
+        cluster.produceBatches(0, 50);
+        cluster.runForMs(20);
+        long timeMs = cluster.getSimulator().getCurrentTimeMs();
+        cluster.produceBatches(0, 100);
+        cluster.runForMs(200);
+
+        LogRequest request = new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0, 1}, timeMs);
+        LogResponse.Offsets offsets = (LogResponse.Offsets)
+                cluster.request(1, request, Unpooled.EMPTY_BUFFER).response();
+        assertThat(offsets.offsets()).containsExactly(50, 0);
+        assertThat(offsets.endOffsets()).containsExactly(150, 0);
+    }
+
+    @Test
+    void refusesOutputTopicAndUnknownPartition() {
+        for (int[] target : new int[][] {{OUTPUT_TOPIC, 0}, {INPUT_TOPIC, 4}, {99, 0}}) {
+            ProduceResult result = cluster.await(callback -> cluster.callService(
+                    cluster.getLeader(OUTPUT_SHARD),
+                    service -> service.produce(
+                            1, target[0], target[1], TestBatches.create(-1, -1, -1, 1, 0, 0, 0), callback)));
+            assertThat(result.status()).isEqualTo(Status.UNKNOWN_PARTITION);
+        }
+    }
+}

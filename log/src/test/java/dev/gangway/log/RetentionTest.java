@@ -1,0 +1,109 @@
+package dev.gangway.log;
+
+import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.JobWorkload;
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    private static RetentionPin createPin(long offset) {
+        return new RetentionPin("job", INPUT_TOPIC, new long[] {offset, 0, 0, 0}, 0);
+    }
+
+    private static long getStartOffset(LogCluster cluster) {
+        return cluster.getOffsetRange(INPUT_TOPIC, 0).startOffset();
+    }
+
+    @Test
+    void deletesByTimeButNotWhatJobPins() {
+        LogCluster cluster = new LogCluster(5);
+        cluster.getCoordinator().setPins(createPin(100));
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.DISK_SHARE);
+        cluster.produceBatches(0, 200);
+        cluster.runForMs(2_000);
+        assertThat(getStartOffset(cluster)).isZero();
+
+        cluster.runForMs(6_000);
+        assertThat(getStartOffset(cluster)).isBetween(50L, 100L);
+        assertThat(cluster.read("log0", INPUT_TOPIC, 0, 0).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
+
+        cluster.getCoordinator().setPins();
+        cluster.runForMs(2_000);
+        assertThat(getStartOffset(cluster)).isEqualTo(200);
+        assertThat(cluster.getNodeIds())
+                .allSatisfy(nodeId ->
+                        assertThat(cluster.readSegmentFiles(nodeId, 1)).hasSize(1));
+        cluster.produceBatches(0, 1);
+    }
+
+    @Test
+    void replicaBehindLeadersStartCatchesUpAndReportsSameOffsets() {
+        LogCluster cluster = new LogCluster(6);
+        cluster.getCoordinator().setRetention(Duration.ofDays(1), 100_000);
+        cluster.produceBatches(0, 20);
+        cluster.getHost("log2").kill();
+        cluster.produceBatches(0, 400);
+        cluster.runForMs(3_000);
+        assertThat(cluster.getCoordinator().findReport("log0", 1).sizeBytes()).isBetween(40_000L, 51_000L);
+
+        cluster.getHost("log2").restart();
+        cluster.awaitHealthy();
+        List<Long> values = cluster.readValues(INPUT_TOPIC, 0);
+        cluster.getCoordinator().appointLeader(1, "log2");
+        cluster.awaitHealthy();
+        assertThat(cluster.readValues(INPUT_TOPIC, 0))
+                .isEqualTo(values)
+                .startsWith(getStartOffset(cluster))
+                .endsWith(419L);
+    }
+
+    @Test
+    void refusesProducersWhilePinnedInputExceedsItsShareAndKeepsCommitting() {
+        LogCluster cluster = new LogCluster(7, 3, config -> config.withDiskLimitBytes(1 << 20));
+        cluster.getCoordinator().setPins(createPin(0), FakeCoordinator.createChangelogPin(0));
+        long batchCount = 0;
+        while (cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 2_000))
+                        .status()
+                != Status.NO_SPACE) {
+            assertThat(++batchCount).isLessThan(400);
+        }
+        assertThat(batchCount).isGreaterThan(200);
+
+        JobWorkload job = new JobWorkload(cluster);
+        cluster.runForMs(1_000);
+        job.stop();
+        job.verify();
+        assertThat(job.getCommittedCount()).isGreaterThan(10);
+        assertThat(getStartOffset(cluster)).isZero();
+
+        cluster.getCoordinator().setPins(createPin(batchCount));
+        cluster.runForMs(1_000);
+        cluster.produceBatches(0, 1);
+    }
+
+    @Test
+    void fullDiskRefusesProducersAndDeletesNothing() {
+        LogCluster cluster = new LogCluster(8);
+        cluster.produceBatches(0, 100);
+        for (String nodeId : cluster.getNodeIds()) {
+            SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
+            disk.setTotalBytes(disk.getUsedBytes() + 50_000);
+        }
+        cluster.runForMs(2_000);
+
+        assertThat(cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0))
+                        .status())
+                .isEqualTo(Status.NO_SPACE);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+}
