@@ -46,7 +46,7 @@ public final class ClassArchiveTraining {
         List<NodeConfig> nodes = layout.listNodes(1);
         for (NodeConfig node : nodes) {
             NodeConfigFile.writeConfig(configFile, node);
-            new NodeAssembly(NodeConfigFile.readConfig(configFile), configFile.resolveSibling("")).startNode();
+            new NodeAssembly(NodeConfigFile.readConfig(configFile), configFile.resolveSibling(""), null).startNode();
         }
         AdminClient client = new AdminClient(layout.listAdminAddresses());
         Polling.waitUntil(

@@ -7,6 +7,7 @@ import dev.gangway.cli.command.Help;
 import dev.gangway.cli.demo.DemoCommand;
 import dev.gangway.cli.job.JobCommand;
 import dev.gangway.cli.node.NodeCommand;
+import dev.gangway.cli.tls.TlsCommand;
 import dev.gangway.cli.topic.TopicCommand;
 import dev.gangway.protocol.job.Durations;
 import dev.gangway.runtime.Address;
@@ -60,6 +61,7 @@ public final class GangwayMain {
         groups.put("topic", TopicCommand.class);
         groups.put("job", JobCommand.class);
         groups.put("node", NodeCommand.class);
+        groups.put("tls", TlsCommand.class);
         if (arguments.length > 0 && groups.containsKey(arguments[0])) {
             groups.keySet().removeIf(name -> !name.equals(arguments[0]));
         }

@@ -32,12 +32,19 @@ public final class ClusterCommand {
                         + " resume."
             },
             footer = EXAMPLE + "cluster start --dir /tmp/gangway --workers 8 --slots 75")
-    void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterSettingsOptions options, @Mixin Output output)
+    void startCluster(
+            @Mixin DirectoryOption directory,
+            @Mixin ClusterSettingsOptions options,
+            @Option(names = "--tls", description = "Use mutual TLS, with test certificates in DIR/tls.") boolean tls,
+            @Mixin Output output)
             throws IOException {
         ClusterSettings settings = options.applyTo(
                 ClusterDirectory.hasSettings(directory.root)
                         ? ClusterDirectory.openExisting(directory.root).readSettings()
                         : null);
+        if (tls) {
+            ClusterDirectory.openOrCreate(directory.root).enableTls();
+        }
         LocalCluster cluster = LocalCluster.configureCluster(directory.root, settings);
         cluster.startCluster();
         ClusterReport report = cluster.createReport();

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.tls.TestCertificates;
+import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.protocol.admin.AdminJson;
+import dev.gangway.runtime.Role;
 import dev.gangway.runtime.file.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,14 +16,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a local cluster: {@code cluster.json}, {@code bootstrap-servers} for scripts, and for each node {@code config/ID.yaml}, {@code logs/ID.log} and
- * {@code data/ID/}.
+ * {@code data/ID/}. The cluster uses TLS if {@code tls/} exists.
  */
 final class ClusterDirectory {
     private static final int FORMAT_VERSION = 1;
     private static final String SETTINGS_FILE_NAME = "cluster.json";
+    private static final String TLS_DIRECTORY_NAME = "tls";
 
     private final Path root;
 
@@ -87,6 +93,26 @@ final class ClusterDirectory {
                 FileChannel.open(root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
+    }
+
+    /** Null unless the cluster uses TLS. */
+    @Nullable
+    TlsFiles findTlsFiles(Role role) {
+        Path directory = root.resolve(TLS_DIRECTORY_NAME);
+        return Files.exists(directory) ? TlsFiles.locateFiles(directory, role) : null;
+    }
+
+    /** Has no effect if the cluster already uses TLS. */
+    void enableTls() throws IOException {
+        try (Closeable lock = acquireLock()) {
+            if (findTlsFiles(Role.NODE) != null) {
+                return;
+            }
+            if (!new NodeProcesses(this).findProcesses().isEmpty()) {
+                throw CommandException.createUsageError("the cluster is running without TLS; run `cluster stop` first");
+            }
+            TestCertificates.createFiles(root.resolve(TLS_DIRECTORY_NAME), List.of());
+        }
     }
 
     Path getConfigFile(String nodeId) {

@@ -1,6 +1,7 @@
 package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids and loopback addresses of a local cluster's nodes. Relative to the base port, coordinators begin at 0, log
@@ -66,6 +68,10 @@ public record ClusterLayout(ClusterSettings settings) {
 
     /** Coordinators, then log nodes, then workers. Paths are relative to the cluster's {@code config} directory. */
     public List<NodeConfig> listNodes(int dataLoopCount) {
+        return listNodes(dataLoopCount, null);
+    }
+
+    List<NodeConfig> listNodes(int dataLoopCount, @Nullable TlsFiles tls) {
         Map<String, Address> coordinators = new LinkedHashMap<>();
         for (Address address : listAdminAddresses()) {
             coordinators.put(formatNodeId(NodeRole.COORDINATOR, coordinators.size()), address);
@@ -86,6 +92,7 @@ public record ClusterLayout(ClusterSettings settings) {
                         null,
                         role == NodeRole.LOG ? settings.logDiskLimit() : null,
                         role == NodeRole.COORDINATOR ? settings.epochIntervalMs() : null,
+                        tls,
                         false));
             }
         }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterReport(
         String bootstrapServers,
         List<Address> adminAddresses,
+        boolean usesTls,
         List<LocalNode> localNodes,
         @Nullable ClusterStatus status,
         @Nullable String error) {
@@ -58,7 +59,7 @@ public record ClusterReport(
         if (status == null) {
             return summary + "\n" + error;
         }
-        return summary.addRow("Web page:", "http://" + adminAddresses.get(0) + "/")
+        return summary.addRow("Web page:", (usesTls ? "https://" : "http://") + adminAddresses.get(0) + "/")
                 .addRow("Slots:", status.freeSlots() + " free of " + status.totalSlots())
                 .addRow(
                         "Shards:",

@@ -1,12 +1,19 @@
 package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.tls.TlsFiles;
+import dev.gangway.cli.tls.TlsOptions;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that name a cluster: exactly one of {@code --dir} and {@code --connect}. */
@@ -21,8 +28,31 @@ public final class ClusterTarget {
             description = "The HTTP addresses of any cluster's coordinators, instead of --dir.")
     private @Nullable List<Address> addresses;
 
+    @Mixin
+    private TlsOptions tlsOptions;
+
     public AdminClient createClient() throws IOException {
-        return new AdminClient(listAdminAddresses());
+        List<Address> adminAddresses = listAdminAddresses();
+        TlsFiles tls = findTlsFiles();
+        return new AdminClient(
+                adminAddresses, AdminClient.DEFAULT_LEADER_TIMEOUT, tls == null ? null : tls.createClientContext());
+    }
+
+    /** The properties of a Kafka client of this cluster. */
+    public Map<String, Object> createKafkaConfig(AdminClient client) throws IOException {
+        TlsFiles tls = findTlsFiles();
+        Map<String, Object> config = new HashMap<>(tls == null ? Map.of() : tls.createKafkaProperties());
+        config.put(
+                CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
+                client.getClusterStatus().bootstrapServers());
+        return config;
+    }
+
+    /** A local cluster has its own certificates, or none. */
+    private @Nullable TlsFiles findTlsFiles() throws IOException {
+        return directory == null
+                ? tlsOptions.getFiles()
+                : ClusterDirectory.openExisting(directory).findTlsFiles(Role.ADMIN);
     }
 
     ClusterReport createReport() throws IOException {
@@ -30,7 +60,8 @@ public final class ClusterTarget {
             return LocalCluster.openCluster(directory).createReport();
         }
         var status = createClient().getClusterStatus();
-        return new ClusterReport(status.bootstrapServers(), listAdminAddresses(), List.of(), status, null);
+        return new ClusterReport(
+                status.bootstrapServers(), listAdminAddresses(), findTlsFiles() != null, List.of(), status, null);
     }
 
     private List<Address> listAdminAddresses() throws IOException {

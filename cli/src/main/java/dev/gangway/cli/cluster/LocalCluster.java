@@ -4,10 +4,12 @@ import dev.gangway.cli.cluster.NodeProcesses.StartedNode;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.runtime.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster on this host, with one detached process per node. */
@@ -39,6 +42,7 @@ public final class LocalCluster {
     private final ClusterSizing sizing;
     private final List<NodeConfig> nodes;
     private final NodeProcesses processes;
+    private final @Nullable SSLContext sslContext;
 
     /** The active coordinator's answer, or else why there is none. */
     private record CoordinatorProbe(
@@ -49,7 +53,9 @@ public final class LocalCluster {
         this.settings = settings;
         layout = new ClusterLayout(settings);
         sizing = new ClusterSizing(settings, HostResources.detectResources());
-        nodes = layout.listNodes(sizing.countDataLoops());
+        nodes = layout.listNodes(sizing.countDataLoops(), directory.findTlsFiles(Role.NODE));
+        TlsFiles adminFiles = directory.findTlsFiles(Role.ADMIN);
+        sslContext = adminFiles == null ? null : adminFiles.createClientContext();
         processes = new NodeProcesses(directory);
     }
 
@@ -164,7 +170,12 @@ public final class LocalCluster {
                     directory.getLogFile(node.id()).toString()));
         }
         return new ClusterReport(
-                layout.getBootstrapServers(), layout.listAdminAddresses(), localNodes, probe.status(), probe.error());
+                layout.getBootstrapServers(),
+                layout.listAdminAddresses(),
+                sslContext != null,
+                localNodes,
+                probe.status(),
+                probe.error());
     }
 
     public Optional<ProcessHandle> findProcess(String nodeId) {
@@ -223,7 +234,7 @@ public final class LocalCluster {
     private CoordinatorProbe probeCoordinators() {
         try {
             return new CoordinatorProbe(
-                    new AdminClient(layout.listAdminAddresses(), STATUS_TIMEOUT, null).getClusterStatus(), null);
+                    new AdminClient(layout.listAdminAddresses(), STATUS_TIMEOUT, sslContext).getClusterStatus(), null);
         } catch (AdminException error) {
             return new CoordinatorProbe(null, error.getMessage());
         }

@@ -1,6 +1,7 @@
 package dev.gangway.cli.node;
 
 import dev.gangway.cli.command.ByteSize;
+import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.runtime.Address;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryLimit of a worker's state; by default a share of the heap
  * @param diskLimit of a log node; by default its file system's size
  * @param epochIntervalMs of a coordinator; by default chosen for each job
+ * @param tls relative to the file; turns on mutual TLS for every port
  * @param insecure permits an address beyond loopback without TLS
  */
 public record NodeConfig(
@@ -36,6 +38,7 @@ public record NodeConfig(
         @Nullable ByteSize memoryLimit,
         @Nullable ByteSize diskLimit,
         @Nullable Integer epochIntervalMs,
+        @Nullable TlsFiles tls,
         boolean insecure) {
     public static final int COORDINATOR_PORT_COUNT = 3;
     public static final int LOG_PORT_COUNT = 2;
@@ -85,6 +88,8 @@ public record NodeConfig(
         coordinators.forEach((peerId, peer) -> require(peer != null, "coordinators." + peerId + " has no address"));
         require(role == NodeRole.WORKER || dataDir != null, "data_dir is missing");
         require(role != NodeRole.WORKER || slots != null, "slots is missing");
+        require(tls == null || tls.ca() != null, "tls.ca is missing");
+        require(tls == null || tls.certificate() != null, "tls.certificate is missing");
         requireRole(NodeRole.WORKER, "slots", slots);
         requireRole(NodeRole.WORKER, "data_loops", dataLoops);
         requireRole(NodeRole.WORKER, "memory_limit", memoryLimit);

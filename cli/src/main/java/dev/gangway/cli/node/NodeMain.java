@@ -2,10 +2,14 @@ package dev.gangway.cli.node;
 
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.ErrorReporter;
+import dev.gangway.cli.tls.TlsFiles;
+import dev.gangway.runtime.Role;
+import dev.gangway.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The entry point of a local cluster's nodes. It equals {@code node run}, without the cost of parsing options. */
@@ -24,10 +28,11 @@ public final class NodeMain {
     /** Returns only by throwing. A signal ends the process at once, which is as safe as any other crash. */
     static void runNode(Path configFile, boolean insecure) throws IOException, InterruptedException {
         NodeConfig config = NodeConfigFile.readConfig(configFile);
-        if (!insecure && !config.insecure()) {
+        if (config.tls() == null && !insecure && !config.insecure()) {
             requireLoopback(config);
         }
-        new NodeAssembly(config, configFile.toAbsolutePath().resolveSibling("")).startNode();
+        Path baseDirectory = configFile.toAbsolutePath().resolveSibling("");
+        new NodeAssembly(config, baseDirectory, loadCredentials(config, baseDirectory)).startNode();
         LoggerFactory.getLogger(NodeMain.class)
                 .info(
                         "Started node={} address={} pid={}",
@@ -37,12 +42,25 @@ public final class NodeMain {
         Thread.currentThread().join();
     }
 
+    private static @Nullable TlsCredentials loadCredentials(NodeConfig config, Path baseDirectory) {
+        TlsFiles files = config.tls();
+        if (files == null) {
+            return null;
+        }
+        TlsCredentials credentials = files.loadCredentials(baseDirectory);
+        if (!credentials.getRoles().contains(Role.NODE)) {
+            throw CommandException.createUsageError(
+                    "the subject of tls.certificate=" + files.certificate() + " lacks OU=node");
+        }
+        return credentials;
+    }
+
     static void requireLoopback(NodeConfig config) throws IOException {
         if (!Arrays.stream(InetAddress.getAllByName(config.address().host()))
                 .allMatch(InetAddress::isLoopbackAddress)) {
             throw CommandException.createUsageError("address=" + config.address()
                     + " is not a loopback address, and without TLS anyone who reaches it controls the cluster;"
-                    + " pass --insecure to accept that");
+                    + " configure tls, or pass --insecure to accept that");
         }
     }
 }

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.CommonClientConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -155,7 +154,8 @@ public final class TopicCommand {
         if (status.kind() != TopicKind.INPUT) {
             throw CommandException.createUsageError("topic=" + topic.name + " is an output; only its job can write it");
         }
-        var producer = new TopicProducer(createKafkaConfig(client), topic.name, schema.createCodec(client, topic.name));
+        var producer = new TopicProducer(
+                topic.cluster.createKafkaConfig(client), topic.name, schema.createCodec(client, topic.name));
         long recordCount = inputFile == null ? producer.produceStream(System.in) : producer.produceFile(inputFile);
         output.printResult(
                 Map.of("record_count", recordCount),
@@ -170,12 +170,6 @@ public final class TopicCommand {
             throws IOException {
         AdminClient client = topic.cluster.createClient();
         String name = client.describeTopic(topic.name).name();
-        consumer.printRecords(createKafkaConfig(client), name, schema.createCodec(client, name));
-    }
-
-    private static Map<String, Object> createKafkaConfig(AdminClient client) {
-        return Map.of(
-                CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
-                client.getClusterStatus().bootstrapServers());
+        consumer.printRecords(topic.cluster.createKafkaConfig(client), name, schema.createCodec(client, name));
     }
 }

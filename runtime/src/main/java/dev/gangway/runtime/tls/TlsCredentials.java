@@ -6,9 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -87,7 +90,10 @@ public final class TlsCredentials {
         static TlsCredentials load(Path caFile, Path certificateFile, Path keyFile) throws IOException {
             X509Certificate[] authorities = readCertificates(caFile);
             X509Certificate[] chain = readCertificates(certificateFile);
-            PrivateKey key = readKey(keyFile);
+            PrivateKey key = readKey(keyFile, chain[0].getPublicKey().getAlgorithm());
+            if (!isKeyOf(chain[0], key)) {
+                throw new IOException("the key in " + keyFile + " does not belong to certificate " + certificateFile);
+            }
             try {
                 KeyManager keyManager = buildKeyManagerFactory(chain, null, key, null, null, null)
                         .getKeyManagers()[0];
@@ -103,6 +109,25 @@ public final class TlsCredentials {
             }
         }
 
+        /** A mismatch would otherwise show only as failed handshakes on the peers. */
+        private static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
+            String algorithm =
+                    switch (key.getAlgorithm()) {
+                        case "RSA" -> "SHA256withRSA";
+                        case "EC" -> "SHA256withECDSA";
+                        default -> key.getAlgorithm();
+                    };
+            try {
+                Signature signature = Signature.getInstance(algorithm);
+                signature.initSign(key);
+                byte[] signed = signature.sign();
+                signature.initVerify(certificate.getPublicKey());
+                return signature.verify(signed);
+            } catch (GeneralSecurityException e) {
+                return false;
+            }
+        }
+
         private static X509Certificate[] readCertificates(Path file) throws IOException {
             try {
                 return toX509Certificates(file.toFile());
@@ -111,11 +136,14 @@ public final class TlsCredentials {
             }
         }
 
-        private static PrivateKey readKey(Path file) throws IOException {
+        /** Netty may return a Bouncy Castle key, which the JDK's TLS cannot sign with, so it is converted. */
+        private static PrivateKey readKey(Path file, String algorithm) throws IOException {
             try {
-                return toPrivateKey(file.toFile(), null);
+                byte[] encoded = toPrivateKey(file.toFile(), null).getEncoded();
+                return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
             } catch (GeneralSecurityException e) {
-                throw new IOException("TLS file " + file + " contains no unencrypted PEM private key", e);
+                throw new IOException(
+                        "TLS file " + file + " contains no unencrypted PEM private key of type " + algorithm, e);
             }
         }
     }
