@@ -24,7 +24,8 @@ public final class ShardState {
     /** Applies the next entry, or any segment's first entry. */
     EntryEffect apply(ByteBuf entry) {
         long position = Entries.getPosition(entry);
-        ByteBuf body = entry.duplicate().readerIndex(Entries.HEADER_BYTES);
+        // Not duplicate(): the duplicate of a pooled slice has the indexes of its parent.
+        ByteBuf body = entry.slice().readerIndex(Entries.HEADER_BYTES);
         List<StoredBatch> batches = List.of();
         List<LogEvent> events = List.of();
         SegmentIndex newSegment = null;

@@ -60,7 +60,7 @@ final class TailCache {
         int index = findIndex(position);
         if (positions[toSlot(index)] == position) {
             for (; index < entryCount && positions[toSlot(index)] < limit; index++) {
-                result.add(entries[toSlot(index)].retainedDuplicate());
+                result.add(entries[toSlot(index)].retainedSlice());
             }
         }
         return result;
