@@ -1,0 +1,80 @@
+package dev.gangway.verifier.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/** Reads raw Avro binary datums with Avro's own decoder. */
+final class AvroDecoder extends RecordDecoder {
+    private record Field(Schema schema, int keyIndex, int numberIndex) {}
+
+    private final Field[] fields;
+    private final byte[] buffer = new byte[MAX_KEY_BYTES];
+    private BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(new byte[0], null);
+
+    AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames) {
+        super(keyNames, numberNames);
+        fields = schema.getFields().stream()
+                .map(field ->
+                        new Field(field.schema(), keyFields.indexOf(field.name()), numberFields.indexOf(field.name())))
+                .toArray(Field[]::new);
+    }
+
+    @Override
+    boolean readFields(byte[] value) throws IOException {
+        decoder = DecoderFactory.get().binaryDecoder(value, decoder);
+        for (Field field : fields) {
+            if (field.keyIndex() < 0 && field.numberIndex() < 0) {
+                GenericDatumReader.skip(field.schema(), decoder);
+            } else {
+                readField(field, field.schema());
+            }
+        }
+        return decoder.isEnd();
+    }
+
+    private void readField(Field field, Schema schema) throws IOException {
+        switch (schema.getType()) {
+            case UNION -> readField(field, schema.getTypes().get(decoder.readIndex()));
+            case INT -> setInteger(field, schema, decoder.readInt());
+            case LONG -> setInteger(field, schema, decoder.readLong());
+            case STRING -> readBytes(field, decoder.readLong(), true);
+            case BYTES -> readBytes(field, decoder.readLong(), false);
+            case FIXED -> readBytes(field, schema.getFixedSize(), false);
+            default -> GenericDatumReader.skip(schema, decoder);
+        }
+    }
+
+    private void setInteger(Field field, Schema schema, long value) {
+        if (field.keyIndex() >= 0) {
+            keys[field.keyIndex()].setInteger(value);
+        }
+        if (field.numberIndex() >= 0) {
+            boolean isMicros = schema.getLogicalType() instanceof LogicalTypes.TimestampMicros;
+            setNumber(field.numberIndex(), isMicros ? Math.floorDiv(value, 1000) : value);
+        }
+    }
+
+    private void readBytes(Field field, long encodedLength, boolean isText) throws IOException {
+        if (encodedLength < 0 || encodedLength > MAX_KEY_BYTES) {
+            throw new IOException("length=" + encodedLength + " is outside 0.." + MAX_KEY_BYTES);
+        }
+        int length = (int) encodedLength;
+        decoder.readFixed(buffer, 0, length);
+        if (field.keyIndex() >= 0 && isText) {
+            validateUtf8(buffer, length);
+            keys[field.keyIndex()].setText(buffer, length);
+        } else if (field.keyIndex() >= 0) {
+            keys[field.keyIndex()].setBytes(buffer, length);
+        }
+        if (field.numberIndex() >= 0 && isText) {
+            setNumberFromText(field.numberIndex(), new String(buffer, 0, length, UTF_8));
+        }
+    }
+}

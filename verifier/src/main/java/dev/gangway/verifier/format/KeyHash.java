@@ -1,0 +1,95 @@
+package dev.gangway.verifier.format;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** A reusable 128-bit hash of a key. An integer and its decimal text have the same hash. */
+public final class KeyHash {
+    private static final long HIGH_SEED = 0x243F6A8885A308D3L;
+    private static final long LOW_SEED = 0x13198A2E03707344L;
+    private static final int MAX_DECIMAL_LENGTH = 20;
+    private static final Pattern UUID_TEXT = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final Pattern HEX_TEXT = Pattern.compile("(?![0-9a-f]{32}$)(?:[0-9a-f]{2})*+");
+
+    private long high;
+    private long low;
+    private boolean isPresent;
+
+    public long getHigh() {
+        return high;
+    }
+
+    public long getLow() {
+        return low;
+    }
+
+    public boolean isPresent() {
+        return isPresent;
+    }
+
+    public boolean isSameKey(KeyHash other) {
+        return isPresent && other.isPresent && high == other.high && low == other.low;
+    }
+
+    /**
+     * Hashes a key as a record key or an exception writes it. A binary key is a lowercase UUID if it has 16 bytes, and
+     * otherwise lowercase hexadecimal; any other text leaves this hash absent.
+     */
+    public void setFromKeyText(byte[] text, boolean isBinaryKey) {
+        if (!isBinaryKey) {
+            setText(text, text.length);
+            return;
+        }
+        clear();
+        String digits = new String(text, US_ASCII);
+        if (UUID_TEXT.matcher(digits).matches() || HEX_TEXT.matcher(digits).matches()) {
+            byte[] bytes = HexFormat.of().parseHex(digits.replace("-", ""));
+            setBytes(bytes, bytes.length);
+        }
+    }
+
+    void clear() {
+        isPresent = false;
+    }
+
+    void setInteger(long value) {
+        high = Hashes.mixBits(value + HIGH_SEED);
+        low = Hashes.mixBits(value + LOW_SEED);
+        isPresent = true;
+    }
+
+    void setBytes(byte[] bytes, int length) {
+        high = Hashes.hashBytes(bytes, length, HIGH_SEED);
+        low = Hashes.hashBytes(bytes, length, LOW_SEED);
+        isPresent = true;
+    }
+
+    void setText(byte[] text, int length) {
+        if (!trySetDecimal(text, length)) {
+            setBytes(text, length);
+        }
+    }
+
+    /** Accepts exactly the texts that {@link Long#toString(long)} returns. */
+    private boolean trySetDecimal(byte[] text, int length) {
+        int start = length > 0 && text[0] == '-' ? 1 : 0;
+        if (length == start || length > MAX_DECIMAL_LENGTH || (text[start] == '0' && length > 1)) {
+            return false;
+        }
+        long negatedValue = 0;
+        for (int index = start; index < length; index++) {
+            int digit = text[index] - '0';
+            if (digit < 0 || digit > 9 || negatedValue < (Long.MIN_VALUE + digit) / 10) {
+                return false;
+            }
+            negatedValue = negatedValue * 10 - digit;
+        }
+        if (start == 0 && negatedValue == Long.MIN_VALUE) {
+            return false;
+        }
+        setInteger(start == 0 ? -negatedValue : negatedValue);
+        return true;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.gangway.verifier.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.avro.AvroRuntimeException;
+import org.jspecify.annotations.Nullable;
+
+/** Extracts named key fields and number fields (times and counts) from record values. One instance per thread. */
+public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
+    static final int MAX_KEY_BYTES = 256;
+
+    final List<String> keyFields;
+    final List<String> numberFields;
+    final KeyHash[] keys;
+    private final long[] numbers;
+    private final boolean[] hasNumber;
+    private boolean isWellFormed;
+
+    RecordDecoder(List<String> keyFields, List<String> numberFields) {
+        this.keyFields = keyFields.stream().distinct().toList();
+        this.numberFields = numberFields;
+        keys = this.keyFields.stream().map(field -> new KeyHash()).toArray(KeyHash[]::new);
+        numbers = new long[numberFields.size()];
+        hasNumber = new boolean[numberFields.size()];
+    }
+
+    /** Returns whether {@code value} is well-formed and has every field. */
+    public final boolean decodeValue(byte @Nullable [] value) {
+        for (KeyHash key : keys) {
+            key.clear();
+        }
+        Arrays.fill(hasNumber, false);
+        try {
+            isWellFormed = value != null && readFields(value);
+        } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException e) {
+            isWellFormed = false;
+        }
+        boolean isComplete = isWellFormed;
+        for (KeyHash key : keys) {
+            isComplete &= key.isPresent();
+        }
+        for (boolean isPresent : hasNumber) {
+            isComplete &= isPresent;
+        }
+        return isComplete;
+    }
+
+    /** Whether the last value had valid syntax, even if a field was missing. */
+    public final boolean isWellFormed() {
+        return isWellFormed;
+    }
+
+    /** Returns the hash that every {@link #decodeValue} call overwrites. */
+    public final KeyHash getKey(String field) {
+        return keys[keyFields.indexOf(field)];
+    }
+
+    public final long getNumber(int numberIndex) {
+        return numbers[numberIndex];
+    }
+
+    /** Returns false, or throws, unless {@code value} is exactly one record. */
+    abstract boolean readFields(byte[] value) throws IOException;
+
+    final void setNumber(int numberIndex, long number) {
+        numbers[numberIndex] = number;
+        hasNumber[numberIndex] = true;
+    }
+
+    final void setNumberFromText(int numberIndex, String text) {
+        try {
+            setNumber(numberIndex, Timestamps.parseMs(text));
+        } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+            hasNumber[numberIndex] = false;
+        }
+    }
+
+    static void validateUtf8(byte[] bytes, int length) throws CharacterCodingException {
+        int combinedBits = 0;
+        for (int index = 0; index < length; index++) {
+            combinedBits |= bytes[index];
+        }
+        if (combinedBits < 0) {
+            UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length));
+        }
+    }
+}

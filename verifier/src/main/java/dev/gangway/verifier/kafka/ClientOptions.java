@@ -1,0 +1,51 @@
+package dev.gangway.verifier.kafka;
+
+import dev.gangway.verifier.job.Durations;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The connection options of both commands. */
+public final class ClientOptions {
+    @Option(
+            names = {"--bootstrap-servers", "--bootstrap"},
+            required = true,
+            paramLabel = "HOST:PORT,...",
+            description = "Kafka addresses of the log, as in 'gangway cluster status'.")
+    private String bootstrapServers;
+
+    @Option(
+            names = "--request-timeout",
+            converter = Durations.class,
+            defaultValue = "1s",
+            paramLabel = "DURATION",
+            description = "request.timeout.ms of every client.")
+    private long requestTimeoutMs;
+
+    @Option(
+            names = {"-X", "--client-property"},
+            paramLabel = "NAME=VALUE",
+            description = "A Kafka client property, such as linger.ms=2 or security.protocol=SSL.")
+    private Map<String, String> overrides = new LinkedHashMap<>();
+
+    /** Returns the common properties, then {@code roleProperties}, then the user's; later entries win. */
+    public Map<String, Object> createProperties(Map<String, Object> roleProperties) {
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("bootstrap.servers", bootstrapServers);
+        properties.put("request.timeout.ms", Math.toIntExact(requestTimeoutMs));
+        properties.put("socket.connection.setup.timeout.ms", requestTimeoutMs);
+        properties.put("socket.connection.setup.timeout.max.ms", requestTimeoutMs);
+        properties.put("retry.backoff.ms", 20);
+        properties.put("retry.backoff.max.ms", 100);
+        properties.put("reconnect.backoff.ms", 20);
+        properties.put("reconnect.backoff.max.ms", 100);
+        properties.put("send.buffer.bytes", -1);
+        properties.put("receive.buffer.bytes", -1);
+        properties.put("enable.metrics.push", false);
+        properties.put("metric.reporters", "");
+        properties.putAll(roleProperties);
+        properties.putAll(overrides);
+        return properties;
+    }
+}

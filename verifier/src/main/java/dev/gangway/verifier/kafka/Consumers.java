@@ -1,0 +1,51 @@
+package dev.gangway.verifier.kafka;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** Creates consumers without a consumer group. A test may supply consumers of a log in memory. */
+public interface Consumers {
+    /** Blocking calls wait this long for an unavailable log. */
+    int API_TIMEOUT_MS = 180_000;
+
+    Consumer<byte[], byte[]> createConsumer(int maxPollRecords, int maxPartitionFetchBytes);
+
+    static Consumers fromOptions(ClientOptions options) {
+        return (maxPollRecords, maxPartitionFetchBytes) -> new KafkaConsumer<>(
+                options.createProperties(Map.of(
+                        "auto.offset.reset",
+                        "none",
+                        "allow.auto.create.topics",
+                        false,
+                        "isolation.level",
+                        "read_committed",
+                        "default.api.timeout.ms",
+                        API_TIMEOUT_MS,
+                        "fetch.max.wait.ms",
+                        100,
+                        "fetch.max.bytes",
+                        8 << 20,
+                        "max.poll.records",
+                        maxPollRecords,
+                        "max.partition.fetch.bytes",
+                        maxPartitionFetchBytes)),
+                new ByteArrayDeserializer(),
+                new ByteArrayDeserializer());
+    }
+
+    /** Returns every {@code shareCount}-th partition of {@code topic}, from {@code shareIndex}. */
+    static List<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic, int shareIndex, int shareCount) {
+        int partitionCount = consumer.partitionsFor(topic).size();
+        if (partitionCount == 0) {
+            throw new IllegalStateException("topic '" + topic + "' does not exist; submit the job first");
+        }
+        return IntStream.iterate(shareIndex, index -> index < partitionCount, index -> index + shareCount)
+                .mapToObj(index -> new TopicPartition(topic, index))
+                .toList();
+    }
+}

@@ -1,0 +1,64 @@
+package dev.gangway.verifier.load;
+
+import dev.gangway.verifier.recount.LogDigest;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one producer's sends. Thread ownership: the generating thread records sends, the producer's I/O
+ * thread records acknowledgements, either records failures, and the report is created after the producer has closed.
+ */
+final class SendStatistics {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private final Histogram scheduleLagMs = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram acknowledgementMs = new Histogram(SIGNIFICANT_DIGITS);
+    private final LogDigest acknowledged = new LogDigest();
+    private long failedCount;
+    private @Nullable String firstFailure;
+
+    void recordSend(long lagMs) {
+        scheduleLagMs.recordValue(lagMs);
+    }
+
+    void recordAcknowledgement(RecordMetadata metadata, long valueHash, long sendTimeMs) {
+        acknowledgementMs.recordValue(Math.max(System.currentTimeMillis() - sendTimeMs, 0));
+        if (metadata.hasOffset()) {
+            acknowledged.addRecord(metadata.partition(), metadata.offset(), valueHash);
+        }
+    }
+
+    synchronized void recordFailure(Exception failure) {
+        if (failedCount++ == 0) {
+            firstFailure = failure.toString();
+        }
+    }
+
+    static LoadReport createReport(List<SendStatistics> producers, long seed, long startTimeMs) {
+        SendStatistics total = new SendStatistics();
+        for (SendStatistics producer : producers) {
+            total.scheduleLagMs.add(producer.scheduleLagMs);
+            total.acknowledgementMs.add(producer.acknowledgementMs);
+            total.acknowledged.addBlocks(producer.acknowledged.listBlocks());
+            total.failedCount += producer.failedCount;
+            total.firstFailure = total.firstFailure == null ? producer.firstFailure : total.firstFailure;
+        }
+        return new LoadReport(
+                LoadReport.VERSION,
+                seed,
+                startTimeMs,
+                System.currentTimeMillis(),
+                total.scheduleLagMs.getTotalCount(),
+                total.acknowledgementMs.getTotalCount(),
+                total.failedCount,
+                total.firstFailure,
+                total.scheduleLagMs.getValueAtPercentile(99),
+                total.scheduleLagMs.getMaxValue(),
+                total.acknowledgementMs.getValueAtPercentile(50),
+                total.acknowledgementMs.getValueAtPercentile(99),
+                total.acknowledgementMs.getMaxValue(),
+                total.acknowledged.listBlocks());
+    }
+}

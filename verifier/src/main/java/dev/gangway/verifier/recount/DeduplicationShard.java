@@ -1,0 +1,144 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.job.Job;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Finds the canonical copies among a share of the ids, in canonical order, and checks the received unique rows.
+ *
+ * <p>A late copy that is not canonical has no exception row, so an unreported record that was slow enough to be late
+ * is ambiguous. If its id is retained, it is dropped either way. Otherwise it is on time, unless the output shows that
+ * another copy won. In that case it is decided again at its latest possible effective time, where its id must be
+ * retained.
+ */
+final class DeduplicationShard {
+    private final TimeQueue candidates = new TimeQueue();
+    private final long[] expectedRow = new long[RowMatcher.COUNTS];
+    private final Job job;
+    private final long retentionMs;
+    private final int candidateLength;
+    private final IdTable ids;
+    private final RowMatcher matcher;
+    private final List<Exchange.Outbox> windowOutboxes;
+    private final ExceptionIndex exceptions;
+    private final Violations violations;
+    private int[] starts = new int[0];
+    private long pendingCount;
+    private long canonicalCount;
+
+    DeduplicationShard(Job job, Exchanges exchanges, ExceptionIndex exceptions, Violations violations) {
+        this.job = job;
+        this.exceptions = exceptions;
+        this.violations = violations;
+        retentionMs = job.findRetentionMs();
+        candidateLength = exchanges.candidates().getEntryLength();
+        ids = new IdTable(retentionMs);
+        matcher = new RowMatcher(Objects.requireNonNullElse(job.getUniqueTopic(), ""), expectedRow.length, violations);
+        windowOutboxes =
+                exchanges.canonicalCopies().stream().map(Exchange::createOutbox).toList();
+    }
+
+    RowMatcher getMatcher() {
+        return matcher;
+    }
+
+    long getPendingCount() {
+        return pendingCount;
+    }
+
+    long getCanonicalCount() {
+        return canonicalCount;
+    }
+
+    long peekTimeMs() {
+        return candidates.peekTimeMs();
+    }
+
+    void addCandidate(long[] entries, int start) {
+        LongArrayList list = candidates.getOrCreateList(entries[start + Candidates.TIME]);
+        list.addElements(list.size(), entries, start, candidateLength);
+        pendingCount++;
+    }
+
+    void decideCandidatesBefore(long horizonMs) {
+        while (candidates.peekTimeMs() < horizonMs) {
+            LongArrayList list = candidates.removeEarliestList();
+            long[] entries = list.elements();
+            int count = list.size() / candidateLength;
+            starts = IntArrays.grow(starts, count);
+            for (int index = 0; index < count; index++) {
+                starts[index] = index * candidateLength;
+            }
+            IntArrays.quickSort(
+                    starts,
+                    0,
+                    count,
+                    (first, second) ->
+                            Long.compare(entries[first + Candidates.RANK], entries[second + Candidates.RANK]));
+            for (int index = 0; index < count; index++) {
+                decideCandidate(entries, starts[index]);
+            }
+            pendingCount -= count;
+        }
+    }
+
+    private void decideCandidate(long[] entries, int start) {
+        long timeMs = entries[start + Candidates.TIME];
+        long idHigh = entries[start + Candidates.ID_HIGH];
+        long idLow = entries[start + Candidates.ID_LOW];
+        long location = entries[start + Candidates.RANK] & Locations.MASK;
+        long status = entries[start + Candidates.RANK] & ~Locations.MASK;
+        boolean isAmbiguous = entries[start + Candidates.LATEST_TIME] > timeMs;
+        if (job.deduplicate() == null) {
+            expectRows(entries, start);
+        } else if (ids.isRetained(idHigh, idLow, timeMs)) {
+            if (status == Candidates.STATUS_REPORTED_LATE) {
+                reportRecord(Violation.WRONG_EXCEPTION, location, "is reported late, but is not the canonical copy");
+            }
+        } else if (status != Candidates.STATUS_UNREPORTED_LATE
+                && !(isAmbiguous && hasLostToOtherCopy(entries, start))) {
+            ids.putCanonical(idHigh, idLow, timeMs);
+            expectRows(entries, start);
+        } else if (isAmbiguous) {
+            // Steps of at most the retention cannot skip the period in which the canonical copy is retained.
+            entries[start + Candidates.TIME] = Math.min(entries[start + Candidates.LATEST_TIME], timeMs + retentionMs);
+            entries[start + Candidates.RANK] = Candidates.STATUS_UNREPORTED_LATE | location;
+            addCandidate(entries, start);
+        } else {
+            reportRecord(Violation.DROPPED_RECORD, location, "is neither emitted, nor reported late, nor a copy");
+        }
+    }
+
+    private boolean hasLostToOtherCopy(long[] entries, int start) {
+        long eventTimeMs = entries[start + Candidates.EVENT_TIME];
+        return exceptions.hasLateCopy(
+                        entries[start + Candidates.ID_HIGH], eventTimeMs, entries[start + Candidates.LATEST_TIME])
+                || (job.getUniqueTopic() != null
+                        && !matcher.hasUnmatchedReceivedRow(entries[start + Candidates.VALUE_HASH], eventTimeMs));
+    }
+
+    private void expectRows(long[] entries, int start) {
+        canonicalCount++;
+        if (job.getUniqueTopic() != null) {
+            expectedRow[RowMatcher.LOCATION] = entries[start + Candidates.RANK] & Locations.MASK;
+            expectedRow[RowMatcher.KEY] = entries[start + Candidates.VALUE_HASH];
+            expectedRow[RowMatcher.TIME] = entries[start + Candidates.EVENT_TIME];
+            matcher.addExpectedRow(expectedRow);
+        }
+        for (int stage = 0; stage < windowOutboxes.size(); stage++) {
+            Exchange.Outbox outbox = windowOutboxes.get(stage);
+            long key = entries[start + Candidates.WINDOW_KEYS + stage];
+            outbox.entry[WindowShard.COPY_KEY] = key;
+            outbox.entry[WindowShard.COPY_EVENT_TIME] = entries[start + Candidates.EVENT_TIME];
+            outbox.entry[WindowShard.COPY_EFFECTIVE_TIME] = entries[start + Candidates.TIME];
+            outbox.sendEntry(key);
+        }
+    }
+
+    private void reportRecord(Violation kind, long location, String problem) {
+        violations.addViolation(kind, job.source().topic(), () -> Locations.describeLocation(location) + " " + problem);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.gangway.verifier.recount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.gangway.verifier.format.Decoders;
+import dev.gangway.verifier.format.KeyHash;
+import dev.gangway.verifier.job.Job;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exception rows whose input records are not yet classified.
+ *
+ * <p>Thread ownership: one thread adds rows, in a phase of its own. Later, each input partition's rows are removed by
+ * the thread that reads that partition.
+ */
+final class ExceptionIndex {
+    /** {@code eventId} is absent if the row's is null or not a valid key text. */
+    record Row(Reason reason, long watermarkMs, KeyHash eventId, long location) {}
+
+    private static final ObjectReader READER =
+            new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    private static final int MAX_REMEMBERED_IDS = 1 << 20;
+
+    private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Row>> rowsByPartition = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<LongArrayList> lateWatermarksById = new Long2ObjectOpenHashMap<>();
+    private final Long2IntLinkedOpenHashMap outputPartitionsById = new Long2IntLinkedOpenHashMap();
+    private final Map<String, Long> countsByReason = new TreeMap<>();
+    private final String topic;
+    private final boolean hasBinaryIds;
+    private final Violations violations;
+
+    ExceptionIndex(Job job, Violations violations) {
+        this.violations = violations;
+        topic = job.exceptionsTopic();
+        hasBinaryIds = job.deduplicate() != null
+                && Decoders.isBinaryKey(job.source().schema(), job.deduplicate().keyField());
+        outputPartitionsById.defaultReturnValue(-1);
+    }
+
+    /** Returns the row's watermark. */
+    long addRow(LogRecord record) {
+        JsonNode value = parseValue(record.value());
+        Reason reason = findReason(value.path("reason").asText());
+        if (reason == null || !hasValidFields(value, reason)) {
+            violations.addViolation(Violation.UNDECODABLE_ROW, topic, record::describeLocation);
+            return Recount.START_MS;
+        }
+        countsByReason.merge(reason.getText(), 1L, Long::sum);
+        Row row = new Row(reason, value.path("watermark").asLong(), readEventId(record, value), record.packLocation());
+        Row earlierRow = rowsByPartition
+                .computeIfAbsent(value.path("partition").asInt(), unused -> new Long2ObjectOpenHashMap<>())
+                .putIfAbsent(value.path("offset").asLong(), row);
+        if (earlierRow != null) {
+            violations.addViolation(Violation.DUPLICATE_ROW, topic, record::describeLocation);
+        } else if (reason == Reason.LATE && row.eventId().isPresent()) {
+            lateWatermarksById
+                    .computeIfAbsent(row.eventId().getHigh(), unused -> new LongArrayList(1))
+                    .add(row.watermarkMs());
+        }
+        return row.watermarkMs();
+    }
+
+    @Nullable
+    Row removeRow(int inputPartition, long inputOffset) {
+        Long2ObjectOpenHashMap<Row> rows = rowsByPartition.get(inputPartition);
+        return rows == null ? null : rows.remove(inputOffset);
+    }
+
+    /** Whether a copy of the id is reported late with a watermark in the inclusive range. */
+    boolean hasLateCopy(long idHigh, long fromMs, long throughMs) {
+        LongArrayList watermarks = lateWatermarksById.get(idHigh);
+        return watermarks != null && watermarks.longStream().anyMatch(time -> time >= fromMs && time <= throughMs);
+    }
+
+    void forgetLateCopiesBefore(long horizonMs) {
+        lateWatermarksById.values().removeIf(watermarks -> {
+            watermarks.removeIf((long watermarkMs) -> watermarkMs < horizonMs);
+            return watermarks.isEmpty();
+        });
+    }
+
+    Map<String, Long> getCountsByReason() {
+        return countsByReason;
+    }
+
+    void reportUnmatchedRows() {
+        rowsByPartition.values().stream()
+                .flatMap(rows -> rows.values().stream())
+                .forEach(row -> violations.addViolation(
+                        Violation.UNEXPECTED_ROW,
+                        topic,
+                        () -> Locations.describeLocation(row.location())
+                                + " names an input record that does not exist or was already classified"));
+    }
+
+    private KeyHash readEventId(LogRecord record, JsonNode value) {
+        JsonNode id = value.path("event_id");
+        byte[] text = id.isNull() ? null : id.asText().getBytes(UTF_8);
+        if (!Arrays.equals(text, record.key())) {
+            violations.addViolation(Violation.WRONG_RECORD_KEY, topic, record::describeLocation);
+        }
+        KeyHash eventId = new KeyHash();
+        if (text != null) {
+            eventId.setFromKeyText(text, hasBinaryIds);
+            int earlierPartition = outputPartitionsById.putAndMoveToLast(eventId.getHigh(), record.partition());
+            if (earlierPartition >= 0 && earlierPartition != record.partition()) {
+                violations.addViolation(Violation.KEY_IN_SEVERAL_PARTITIONS, topic, record::describeLocation);
+            }
+            if (outputPartitionsById.size() > MAX_REMEMBERED_IDS) {
+                outputPartitionsById.removeFirstInt();
+            }
+        }
+        return eventId;
+    }
+
+    private static JsonNode parseValue(byte @Nullable [] value) {
+        try {
+            return value == null ? MissingNode.getInstance() : READER.readTree(value);
+        } catch (IOException e) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private static @Nullable Reason findReason(String text) {
+        return Stream.of(Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE)
+                .filter(reason -> reason.getText().equals(text))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean hasValidFields(JsonNode value, Reason reason) {
+        return value.path("partition").isInt()
+                && value.path("offset").isIntegralNumber()
+                && value.path("watermark").isIntegralNumber()
+                && value.has("event_id")
+                && value.has("detail")
+                && (reason != Reason.MALFORMED
+                        || !value.path("detail").asText("").isEmpty());
+    }
+}

@@ -1,0 +1,27 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.job.Job;
+import java.util.List;
+
+/**
+ * Every exchange of a recount. The lists have one element per window stage.
+ *
+ * @param candidates input records, by id; layout in {@link Candidates}
+ * @param uniqueRows received unique rows, by id; layout in {@link RowMatcher}
+ * @param canonicalCopies by window key; layout in {@link WindowShard}
+ * @param countRows received count rows, by window key; layout in {@link RowMatcher}
+ */
+record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canonicalCopies, List<Exchange> countRows) {
+    static Exchanges createExchanges(Job job, int shardCount) {
+        return new Exchanges(
+                new Exchange(shardCount, Candidates.WINDOW_KEYS + job.windows().size()),
+                new Exchange(shardCount, RowMatcher.COUNTS),
+                job.windows().stream()
+                        .map(window -> new Exchange(shardCount, WindowShard.COPY_LENGTH))
+                        .toList(),
+                job.windows().stream()
+                        .map(window -> new Exchange(
+                                shardCount, RowMatcher.COUNTS + window.sizesMs().size()))
+                        .toList());
+    }
+}

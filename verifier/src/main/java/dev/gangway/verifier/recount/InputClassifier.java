@@ -1,0 +1,173 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.format.Decoders;
+import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.format.KeyHash;
+import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.job.Job;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Classifies the input records of some partitions, checks their exception rows, and passes candidates on.
+ *
+ * <p>A live watermark depends on producer activity, which a consumer cannot see, so only its bounds are known. It is at
+ * least the partition's last reported watermark and the recount's horizon, and at most the append time minus {@code
+ * max_out_of_orderness}. A backfill watermark is computed exactly.
+ */
+final class InputClassifier {
+    private static final class PartitionState {
+        long appendTimeMs = Long.MIN_VALUE;
+        long minWatermarkMs = Recount.START_MS;
+    }
+
+    private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
+    private final LogDigest digest = new LogDigest();
+    private final Job job;
+    private final Job.Source source;
+    private final long retentionMs;
+    private final RecordDecoder decoder;
+    private final @Nullable KeyHash eventId;
+    private final KeyHash[] windowKeys;
+    private final Exchange.Outbox outbox;
+    private final ExceptionIndex exceptions;
+    private final LongSupplier horizonMs;
+    private final Violations violations;
+
+    InputClassifier(
+            Job job, Exchange candidates, ExceptionIndex exceptions, LongSupplier horizonMs, Violations violations) {
+        this.job = job;
+        this.exceptions = exceptions;
+        this.horizonMs = horizonMs;
+        this.violations = violations;
+        source = job.source();
+        outbox = candidates.createOutbox();
+        Job.Deduplicate deduplicate = job.deduplicate();
+        List<String> keyFields = new ArrayList<>();
+        job.windows().forEach(window -> keyFields.add(window.keyField()));
+        if (deduplicate != null) {
+            keyFields.add(deduplicate.keyField());
+        }
+        decoder = Decoders.createEventDecoder(source.schema(), keyFields, source.eventTimeField());
+        eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
+        windowKeys = job.windows().stream()
+                .map(window -> decoder.getKey(window.keyField()))
+                .toArray(KeyHash[]::new);
+        retentionMs = job.findRetentionMs();
+    }
+
+    LogDigest getDigest() {
+        return digest;
+    }
+
+    /** Returns the partition's progress: the append time, or in backfill mode the watermark. */
+    long addRecord(LogRecord record) {
+        PartitionState partition = partitions.computeIfAbsent(record.partition(), unused -> new PartitionState());
+        long valueHash = record.value() == null ? 0 : Hashes.hashValue(record.value());
+        digest.addRecord(record.partition(), record.offset(), valueHash);
+        if (record.timestampMs() < partition.appendTimeMs) {
+            reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
+        }
+        partition.appendTimeMs = record.timestampMs();
+        if (record.timestampMs() >= source.startFromMs()) {
+            classifyRecord(record, valueHash, partition);
+        }
+        return source.isBackfill() ? partition.minWatermarkMs : record.timestampMs();
+    }
+
+    private void classifyRecord(LogRecord record, long valueHash, PartitionState partition) {
+        boolean isValid = decoder.decodeValue(record.value());
+        long eventTimeMs = decoder.getNumber(Decoders.TIME_INDEX);
+        long maxWatermarkMs =
+                source.isBackfill() ? partition.minWatermarkMs : record.timestampMs() - source.maxOutOfOrdernessMs();
+        partition.minWatermarkMs = Math.max(partition.minWatermarkMs, horizonMs.getAsLong());
+        ExceptionIndex.Row exception = exceptions.removeRow(record.partition(), record.offset());
+        if (exception != null) {
+            acceptWatermark(record, exception.watermarkMs(), partition, maxWatermarkMs);
+        }
+        long watermarkMs = partition.minWatermarkMs;
+        Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
+        if (exception != null) {
+            checkException(record, exception, reason);
+        } else if (reason != Reason.ON_TIME && (reason != Reason.LATE || eventId == null)) {
+            reportRecord(
+                    Violation.MISSING_EXCEPTION, record, "is " + reason.getText() + " at watermark=" + watermarkMs);
+        }
+        if (reason == Reason.ON_TIME || reason == Reason.LATE) {
+            long effectiveTimeMs = Math.max(eventTimeMs, watermarkMs);
+            long lateStatus = exception == null ? Candidates.STATUS_UNREPORTED_LATE : Candidates.STATUS_REPORTED_LATE;
+            long[] entry = outbox.entry;
+            entry[Candidates.TIME] = effectiveTimeMs;
+            entry[Candidates.RANK] =
+                    (reason == Reason.LATE ? lateStatus : Candidates.STATUS_UNREPORTED) | record.packLocation();
+            entry[Candidates.VALUE_HASH] = valueHash;
+            entry[Candidates.EVENT_TIME] = eventTimeMs;
+            entry[Candidates.LATEST_TIME] =
+                    exception == null ? Math.min(maxWatermarkMs, eventTimeMs + retentionMs) : effectiveTimeMs;
+            sendCandidate(entry);
+        }
+        if (source.isBackfill() && reason == Reason.ON_TIME) {
+            partition.minWatermarkMs = Math.max(watermarkMs, eventTimeMs - source.maxOutOfOrdernessMs());
+        }
+    }
+
+    private void acceptWatermark(LogRecord record, long watermarkMs, PartitionState partition, long maxWatermarkMs) {
+        long reportedMs = Math.max(watermarkMs, Recount.START_MS);
+        if (reportedMs < partition.minWatermarkMs || reportedMs > maxWatermarkMs) {
+            reportRecord(
+                    Violation.ILLEGAL_WATERMARK,
+                    record,
+                    "has watermark=" + watermarkMs + ", outside " + partition.minWatermarkMs + ".." + maxWatermarkMs);
+        } else {
+            partition.minWatermarkMs = reportedMs;
+        }
+    }
+
+    private Reason classifyTime(long eventTimeMs, long appendTimeMs, long watermarkMs) {
+        if (eventTimeMs > appendTimeMs + source.maxClockSkewMs()) {
+            return Reason.FUTURE;
+        }
+        if (eventTimeMs < watermarkMs - retentionMs) {
+            return Reason.EXPIRED;
+        }
+        return eventTimeMs < watermarkMs ? Reason.LATE : Reason.ON_TIME;
+    }
+
+    private void checkException(LogRecord record, ExceptionIndex.Row exception, Reason reason) {
+        // Without deduplication no retention is defined, and a record that no window counts may have either reason.
+        boolean isEquivalent =
+                job.deduplicate() == null && reason == Reason.EXPIRED && exception.reason() == Reason.LATE;
+        if (exception.reason() != reason && !isEquivalent) {
+            reportRecord(
+                    Violation.WRONG_EXCEPTION,
+                    record,
+                    "is " + reason.getText() + ", but is reported as "
+                            + exception.reason().getText());
+        }
+        // A decoder may stop before the id of a value with invalid syntax.
+        boolean isIdRequired = decoder.isWellFormed() || exception.eventId().isPresent();
+        if (eventId != null && eventId.isPresent() && isIdRequired && !eventId.isSameKey(exception.eventId())) {
+            reportRecord(Violation.WRONG_EXCEPTION, record, "is reported with another event_id");
+        }
+    }
+
+    private void sendCandidate(long[] entry) {
+        for (int stage = 0; stage < windowKeys.length; stage++) {
+            entry[Candidates.WINDOW_KEYS + stage] = windowKeys[stage].getHigh();
+        }
+        if (eventId == null) {
+            outbox.sendEntry(entry[Candidates.VALUE_HASH]);
+        } else {
+            entry[Candidates.ID_HIGH] = eventId.getHigh();
+            entry[Candidates.ID_LOW] = eventId.getLow();
+            outbox.sendEntry(eventId.getLow());
+        }
+    }
+
+    private void reportRecord(Violation kind, LogRecord record, String problem) {
+        violations.addViolation(kind, source.topic(), () -> record.describeLocation() + " " + problem);
+    }
+}

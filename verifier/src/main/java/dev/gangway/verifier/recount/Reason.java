@@ -1,0 +1,18 @@
+package dev.gangway.verifier.recount;
+
+import java.util.Locale;
+
+/** The class of an input record. All but {@link #ON_TIME} are reasons in the exceptions topic. */
+enum Reason {
+    MALFORMED,
+    FUTURE,
+    EXPIRED,
+    LATE,
+    ON_TIME;
+
+    private final String text = name().toLowerCase(Locale.ROOT);
+
+    String getText() {
+        return text;
+    }
+}

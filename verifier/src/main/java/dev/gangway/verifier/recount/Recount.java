@@ -1,0 +1,206 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.job.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Recomputes a job's rows from its input and compares them with its output. It performs no I/O.
+ *
+ * <p>The caller repeats three phases that must not overlap, and then calls {@link #finishRecount}:
+ *
+ * <ol>
+ *   <li>Add exception rows, from one thread.
+ *   <li>Add input records whose exception rows have all been added, and unique and count rows, with one sink per thread
+ *       and topic.
+ *   <li>{@link #advanceHorizon}, which decides everything before the horizon and frees its memory.
+ * </ol>
+ */
+public final class Recount {
+    /** The initial horizon, below every watermark. */
+    public static final long START_MS = -(1L << 61);
+
+    /** The final horizon, above every effective time and window end. */
+    public static final long END_MS = 1L << 61;
+
+    /** How far the horizon may pass an unmatched row, beyond the retention, before the row is reported. */
+    private static final long MAX_ROW_DELAY_MS = 300_000;
+
+    private static final long SWEEP_INTERVAL_MS = 30_000;
+    private static final int MAX_ORDERED_KEYS = 48_000_000;
+
+    private final Violations violations = new Violations();
+    private final List<TopicSink> sinks = new ArrayList<>();
+    private final List<InputClassifier> classifiers = new ArrayList<>();
+    private final List<DeduplicationShard> deduplicationShards;
+    /** Stage by stage, {@code shardCount} shards each. */
+    private final List<WindowShard> windowShards;
+
+    private final List<RowMatcher> matchers;
+    private final Job job;
+    private final Parallel parallel;
+    private final Exchanges exchanges;
+    private final ExceptionIndex exceptions;
+    private long horizonMs = START_MS;
+    private long lastSweepMs = START_MS;
+
+    public Recount(Job job, int shardCount, Parallel parallel) {
+        if (job.source().startFromMs() == Job.Source.LATEST) {
+            throw new IllegalArgumentException(
+                    "source.start_from=latest requires --start-from with the submission time");
+        }
+        this.job = job;
+        this.parallel = parallel;
+        exchanges = Exchanges.createExchanges(job, shardCount);
+        exceptions = new ExceptionIndex(job, violations);
+        deduplicationShards = Stream.generate(() -> new DeduplicationShard(job, exchanges, exceptions, violations))
+                .limit(shardCount)
+                .toList();
+        windowShards = job.windows().stream()
+                .flatMap(window -> IntStream.range(0, shardCount)
+                        .mapToObj(index -> new WindowShard(window, MAX_ORDERED_KEYS / shardCount, violations)))
+                .toList();
+        matchers = Stream.concat(
+                        deduplicationShards.stream().map(DeduplicationShard::getMatcher),
+                        windowShards.stream().map(WindowShard::getMatcher))
+                .toList();
+    }
+
+    /**
+     * Checks a complete log on the calling thread, deterministically. {@code records} holds the input and all output,
+     * with each partition in offset order.
+     */
+    public static RecountResult checkRecords(Job job, List<LogRecord> records) {
+        try (Parallel callingThread = new Parallel(1)) {
+            Recount recount = new Recount(job, 1, callingThread);
+            List<String> topics =
+                    new ArrayList<>(List.of(job.exceptionsTopic(), job.source().topic()));
+            topics.addAll(job.listRowTopics());
+            for (String topic : topics) {
+                TopicSink sink = recount.createSink(topic);
+                records.stream().filter(record -> record.topic().equals(topic)).forEach(sink::addRecord);
+            }
+            recount.advanceHorizon(END_MS);
+            return recount.finishRecount(new LogDigest());
+        }
+    }
+
+    public TopicSink createSink(String topic) {
+        TopicSink sink;
+        if (topic.equals(job.source().topic())) {
+            var classifier =
+                    new InputClassifier(job, exchanges.candidates(), exceptions, this::getHorizonMs, violations);
+            classifiers.add(classifier);
+            sink = new TopicSink(topic, TopicSink.ANY_OFFSET, classifier::addRecord, violations);
+        } else if (topic.equals(job.exceptionsTopic())) {
+            sink = new TopicSink(topic, 0, exceptions::addRow, violations);
+        } else {
+            sink = new TopicSink(topic, 0, new RowParser(job, topic, exchanges, violations)::addRow, violations);
+        }
+        sinks.add(sink);
+        return sink;
+    }
+
+    /**
+     * Requires every input record and unique row with an effective time below {@code targetMs}. With a target that is
+     * not above the horizon, it only distributes and matches the records added since the last call.
+     */
+    public void advanceHorizon(long targetMs) {
+        horizonMs = Math.max(horizonMs, targetMs);
+        int shardCount = deduplicationShards.size();
+        parallel.mapIndexes(shardCount, index -> {
+            DeduplicationShard shard = deduplicationShards.get(index);
+            exchanges.uniqueRows().drainEntries(index, shard.getMatcher()::addReceivedRow);
+            exchanges.candidates().drainEntries(index, shard::addCandidate);
+            shard.decideCandidatesBefore(horizonMs);
+            return shard;
+        });
+        parallel.mapIndexes(windowShards.size(), index -> {
+            WindowShard shard = windowShards.get(index);
+            int stage = index / shardCount;
+            exchanges.countRows().get(stage).drainEntries(index % shardCount, shard::addReceivedRow);
+            exchanges.canonicalCopies().get(stage).drainEntries(index % shardCount, shard::addCanonicalCopy);
+            shard.computeRowsThrough(horizonMs);
+            return shard;
+        });
+        if (horizonMs < END_MS && horizonMs >= lastSweepMs + SWEEP_INTERVAL_MS) {
+            lastSweepMs = horizonMs;
+            exceptions.forgetLateCopiesBefore(horizonMs);
+            long overdueMs = horizonMs - job.findRetentionMs() - MAX_ROW_DELAY_MS;
+            parallel.runEach(matchers, matcher -> matcher.reportUnmatchedThrough(overdueMs));
+        }
+    }
+
+    public long getHorizonMs() {
+        return horizonMs;
+    }
+
+    /** Returns the time of the earliest undecided record or window, or {@link #END_MS}. */
+    public long findNextWorkTimeMs() {
+        long recordTimeMs = deduplicationShards.stream()
+                .mapToLong(DeduplicationShard::peekTimeMs)
+                .reduce(END_MS, Math::min);
+        return windowShards.stream().mapToLong(WindowShard::peekWindowEnd).reduce(recordTimeMs, Math::min);
+    }
+
+    /** Returns the size of the input records that wait for the horizon. */
+    public long countPendingBytes() {
+        long entryBytes = (long) exchanges.candidates().getEntryLength() * Long.BYTES;
+        return deduplicationShards.stream()
+                        .mapToLong(DeduplicationShard::getPendingCount)
+                        .sum()
+                * entryBytes;
+    }
+
+    public long countExpectedRows() {
+        return matchers.stream().mapToLong(RowMatcher::getExpectedCount).sum();
+    }
+
+    /** Returns the number of expected rows that have not been received. */
+    public long countMissingRows() {
+        return matchers.stream().mapToLong(RowMatcher::getMissingCount).sum();
+    }
+
+    public long findLatestExpectedTimeMs() {
+        return matchers.stream().mapToLong(RowMatcher::getLatestExpectedTimeMs).reduce(START_MS, Math::max);
+    }
+
+    public long countViolations() {
+        return violations.getTotalCount();
+    }
+
+    /** Reports every unmatched row, and every acknowledged record that the input does not hold. */
+    public RecountResult finishRecount(LogDigest acknowledged) {
+        matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
+        exceptions.reportUnmatchedRows();
+        LogDigest input = new LogDigest();
+        classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
+        return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), violations));
+    }
+
+    /** Returns the violations found so far, for a recount that stops before the end of the log. */
+    public RecountResult abortRecount() {
+        return createResult(0);
+    }
+
+    private RecountResult createResult(long confirmedCount) {
+        Map<String, Long> recordCounts = sinks.stream()
+                .collect(Collectors.toMap(TopicSink::getTopic, TopicSink::getRecordCount, Long::sum, TreeMap::new));
+        long lateCount = exceptions.getCountsByReason().getOrDefault(Reason.LATE.getText(), 0L);
+        return new RecountResult(
+                violations.listMismatches(),
+                recordCounts,
+                exceptions.getCountsByReason(),
+                deduplicationShards.stream()
+                        .mapToLong(DeduplicationShard::getCanonicalCount)
+                        .sum(),
+                (double) lateCount
+                        / Math.max(recordCounts.getOrDefault(job.source().topic(), 0L), 1),
+                confirmedCount);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.format.Hashes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Pairs the expected and the received rows of one topic by key and time, in either order of arrival. Only unmatched
+ * rows are stored. A unique row's key is the hash of its value, and its time is its event time.
+ */
+final class RowMatcher {
+    /** For an expected row: the input record's location, or {@link Locations#NONE}. */
+    static final int LOCATION = 0;
+
+    static final int KEY = 1;
+    static final int TIME = 2;
+    static final int COUNTS = 3;
+
+    /** Positive for a received row and negative for an expected row; 0 if absent. Slot n starts at n * rowLength. */
+    private final Long2IntOpenHashMap signedSlots = new Long2IntOpenHashMap();
+
+    private final LongArrayList rows = new LongArrayList();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final String topic;
+    private final int rowLength;
+    private final Violations violations;
+    private long missingCount;
+    private long expectedCount;
+    private long latestExpectedTimeMs = Long.MIN_VALUE;
+
+    RowMatcher(String topic, int rowLength, Violations violations) {
+        this.topic = topic;
+        this.rowLength = rowLength;
+        this.violations = violations;
+        rows.size(rowLength);
+    }
+
+    void addExpectedRow(long[] row) {
+        expectedCount++;
+        latestExpectedTimeMs = Math.max(latestExpectedTimeMs, row[TIME]);
+        addRow(row, 0, -1);
+    }
+
+    void addReceivedRow(long[] entries, int start) {
+        addRow(entries, start, 1);
+    }
+
+    boolean hasUnmatchedReceivedRow(long key, long timeMs) {
+        return signedSlots.get(Hashes.hashPair(key, timeMs)) > 0;
+    }
+
+    long getMissingCount() {
+        return missingCount;
+    }
+
+    long getExpectedCount() {
+        return expectedCount;
+    }
+
+    long getLatestExpectedTimeMs() {
+        return latestExpectedTimeMs;
+    }
+
+    /** Reports and removes the unmatched rows whose time is at most {@code timeMs}. */
+    void reportUnmatchedThrough(long timeMs) {
+        signedSlots.values().removeIf((int signedSlot) -> {
+            int start = Math.abs(signedSlot) * rowLength;
+            if (rows.getLong(start + TIME) > timeMs) {
+                return false;
+            }
+            violations.addViolation(
+                    signedSlot < 0 ? Violation.MISSING_ROW : Violation.UNEXPECTED_ROW,
+                    topic,
+                    () -> describeRow(rows.elements(), start, signedSlot));
+            releaseSlot(signedSlot);
+            return true;
+        });
+    }
+
+    private void addRow(long[] entries, int start, int sign) {
+        long identity = Hashes.hashPair(entries[start + KEY], entries[start + TIME]);
+        int signedSlot = signedSlots.remove(identity);
+        if (signedSlot != 0) {
+            int storedStart = Math.abs(signedSlot) * rowLength;
+            boolean isDuplicate = Integer.signum(signedSlot) == sign;
+            if (isDuplicate || !hasSameCounts(entries, start, storedStart)) {
+                violations.addViolation(
+                        isDuplicate ? Violation.DUPLICATE_ROW : Violation.CHANGED_ROW,
+                        topic,
+                        () -> describeRow(rows.elements(), storedStart, signedSlot) + "; "
+                                + describeRow(entries, start, sign));
+            }
+            releaseSlot(signedSlot);
+            if (!isDuplicate) {
+                return;
+            }
+        }
+        signedSlots.put(identity, sign * storeRow(entries, start));
+        missingCount += sign < 0 ? 1 : 0;
+    }
+
+    private boolean hasSameCounts(long[] entries, int start, int storedStart) {
+        return Arrays.equals(
+                entries,
+                start + COUNTS,
+                start + rowLength,
+                rows.elements(),
+                storedStart + COUNTS,
+                storedStart + rowLength);
+    }
+
+    private int storeRow(long[] entries, int start) {
+        if (freeSlots.isEmpty()) {
+            rows.addElements(rows.size(), entries, start, rowLength);
+            return rows.size() / rowLength - 1;
+        }
+        int slot = freeSlots.popInt();
+        rows.setElements(slot * rowLength, entries, start, rowLength);
+        return slot;
+    }
+
+    private void releaseSlot(int signedSlot) {
+        freeSlots.push(Math.abs(signedSlot));
+        missingCount -= signedSlot < 0 ? 1 : 0;
+    }
+
+    private String describeRow(long[] entries, int start, int sign) {
+        String location = Locations.describeLocation(entries[start + LOCATION]);
+        if (rowLength == COUNTS) {
+            return (sign < 0 ? "expected the value of input " : "received at ") + location + " event_time="
+                    + entries[start + TIME];
+        }
+        return (sign < 0 ? "expected" : "received at " + location) + " window_end=" + entries[start + TIME] + " counts="
+                + Arrays.toString(Arrays.copyOfRange(entries, start + COUNTS, start + rowLength));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.gangway.verifier.verify;
+
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.kafka.LogProbe;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Decides when a job has processed an input that no longer grows: its rows have reached the last prompt event, and the
+ * output has been quiet since the last producer's timeout. After {@code timeoutMs} without output it stops waiting.
+ */
+final class CompletionDetector {
+    /** The last input record may be a copy, or follow a late record in its output partition. */
+    private static final long ROW_TIME_TOLERANCE_MS = 1000;
+
+    private final LogProbe probe;
+    private final Job job;
+    private final VerifyOptions options;
+    private final LogProbe.InputEnd inputEnd;
+    private final long startMs = System.currentTimeMillis();
+    private Map<TopicPartition, Long> outputEndOffsets = Map.of();
+    private long lastOutputMs = startMs;
+
+    CompletionDetector(LogProbe probe, Job job, VerifyOptions options) {
+        this.probe = probe;
+        this.job = job;
+        this.options = options;
+        inputEnd = probe.fetchInputEnd();
+    }
+
+    LogProbe.InputEnd getInputEnd() {
+        return inputEnd;
+    }
+
+    /** Returns the current end offsets of the output, and notes whether they moved. */
+    Map<TopicPartition, Long> pollOutputEndOffsets() {
+        Map<TopicPartition, Long> endOffsets = probe.fetchOutputEndOffsets();
+        if (!endOffsets.equals(outputEndOffsets)) {
+            outputEndOffsets = endOffsets;
+            lastOutputMs = System.currentTimeMillis();
+        }
+        return endOffsets;
+    }
+
+    boolean isInputProcessed() {
+        pollOutputEndOffsets();
+        Job.Source source = job.source();
+        long rowTimeMs = probe.fetchRowTimes().maxMs();
+        long holdMs = source.producerTimeoutMs() + source.maxOutOfOrdernessMs();
+        long releaseTimeMs = Math.min(inputEnd.maxAppendTimeMs(), startMs) + holdMs;
+        if (source.isBackfill()) {
+            return isOutputQuiet(startMs);
+        }
+        if (rowTimeMs > inputEnd.maxAppendTimeMs()) {
+            // Rows such as those of every_window continue after the input.
+            return System.currentTimeMillis() >= releaseTimeMs + options.quietPeriodMs;
+        }
+        boolean hasReachedLastEvent =
+                job.listRowTopics().isEmpty() || rowTimeMs >= inputEnd.maxPromptEventTimeMs() - ROW_TIME_TOLERANCE_MS;
+        return hasReachedLastEvent ? isOutputQuiet(releaseTimeMs) : hasTimedOut(releaseTimeMs);
+    }
+
+    /** Whether no row has appeared for the quiet period, which ends no earlier than {@code dueTimeMs}. */
+    boolean isOutputQuiet(long dueTimeMs) {
+        return System.currentTimeMillis() >= Math.max(lastOutputMs + options.quietPeriodMs, dueTimeMs);
+    }
+
+    /** Whether no row has appeared for the completion timeout, which starts no earlier than {@code dueTimeMs}. */
+    boolean hasTimedOut(long dueTimeMs) {
+        return System.currentTimeMillis() >= Math.max(lastOutputMs, dueTimeMs) + options.completionTimeoutMs;
+    }
+}

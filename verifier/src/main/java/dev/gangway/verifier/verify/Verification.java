@@ -1,0 +1,80 @@
+package dev.gangway.verifier.verify;
+
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.kafka.Consumers;
+import dev.gangway.verifier.kafka.LogProbe;
+import dev.gangway.verifier.load.LoadReport;
+import dev.gangway.verifier.recount.LogDigest;
+import dev.gangway.verifier.recount.Parallel;
+import dev.gangway.verifier.recount.Recount;
+import dev.gangway.verifier.recount.RecountResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the recount, the log and the load reports for one job. */
+final class Verification implements AutoCloseable {
+    private static final int SHARDS_PER_THREAD = 2;
+
+    private final Consumers consumers;
+    private final Job job;
+    private final VerifyOptions options;
+    private final LogProbe probe;
+    private volatile @Nullable RecountDriver driver;
+    private long acknowledgedCount;
+
+    Verification(Consumers consumers, Job job, VerifyOptions options) {
+        this.consumers = consumers;
+        this.job = job;
+        this.options = options;
+        probe = new LogProbe(consumers, job);
+    }
+
+    /** Waits until the input has ended and the job has processed it, without reading either. */
+    void awaitOutput() {
+        while (!options.hasInputEnded()) {
+            VerifyOptions.sleepPollInterval();
+        }
+        CompletionDetector completion = new CompletionDetector(probe, job, options);
+        while (!completion.isInputProcessed()) {
+            VerifyOptions.sleepPollInterval();
+        }
+    }
+
+    RecountResult runRecount() throws IOException {
+        try (Parallel parallel = new Parallel(options.threadCount)) {
+            Recount recount = new Recount(job, SHARDS_PER_THREAD * options.threadCount, parallel);
+            try (var readers = new RecountReaders(consumers, job, recount, parallel, (options.threadCount + 1) / 2)) {
+                RecountDriver newDriver = new RecountDriver(job, options, probe, readers, recount);
+                driver = newDriver;
+                return newDriver.runToCompletion() ? recount.finishRecount(readAcknowledged()) : recount.abortRecount();
+            }
+        }
+    }
+
+    /** Valid after {@link #runRecount}. */
+    long getAcknowledgedCount() {
+        return acknowledgedCount;
+    }
+
+    /** May be called from any thread. */
+    String describeProgress() {
+        RecountDriver currentDriver = driver;
+        return currentDriver == null ? "" : currentDriver.describeProgress();
+    }
+
+    private LogDigest readAcknowledged() throws IOException {
+        LogDigest acknowledged = new LogDigest();
+        for (Path file : options.loadReports) {
+            LoadReport report = LoadReport.readFile(file);
+            acknowledged.addBlocks(report.acknowledgedBlocks());
+            acknowledgedCount += report.acknowledgedCount();
+        }
+        return acknowledged;
+    }
+
+    @Override
+    public void close() {
+        probe.close();
+    }
+}

@@ -1,0 +1,169 @@
+package dev.gangway.verifier.verify;
+
+import dev.gangway.verifier.format.JsonFiles;
+import dev.gangway.verifier.job.Durations;
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.JobReader;
+import dev.gangway.verifier.kafka.ClientOptions;
+import dev.gangway.verifier.kafka.Consumers;
+import dev.gangway.verifier.latency.Fault;
+import dev.gangway.verifier.latency.LatencyMonitor;
+import dev.gangway.verifier.latency.LatencyReport;
+import dev.gangway.verifier.recount.RecountResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code verify} command. */
+@Command(
+        name = "verify",
+        description = {
+            "Recounts a job's input, compares every output row, and measures latency. Exits with 1 on a mismatch.",
+            "Without --load-report or --stop-file, it checks an input that has already ended and measures no latency."
+        },
+        footer = "%nExample: gangway verify examples/card-velocity.yaml --bootstrap-servers 127.0.0.1:9092"
+                + " --load-report load.json")
+public final class VerifyCommand implements Callable<Integer> {
+    enum Mode {
+        LIVE,
+        DEFERRED,
+        LATENCY,
+        RECOUNT
+    }
+
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "JOB_FILE")
+    private Path jobFile;
+
+    @Mixin
+    private ClientOptions client;
+
+    @Mixin
+    private VerifyOptions options;
+
+    @Option(
+            names = "--mode",
+            defaultValue = "live",
+            description = "live: latency and recount together. deferred: latency, then the recount."
+                    + " latency or recount: only that.")
+    private Mode mode;
+
+    @Option(names = "--start-from", description = "Replaces source.start_from; required if that is 'latest'.")
+    private @Nullable String startFrom;
+
+    @Option(
+            names = "--warm-up",
+            converter = Durations.class,
+            defaultValue = "0s",
+            paramLabel = "DURATION",
+            description = "Excludes this long after the first row from the percentiles and the stall.")
+    private long warmUpMs;
+
+    @Option(names = "--latency-consumers", defaultValue = "1", description = "Latency consumers per topic.")
+    private int consumersPerTopic;
+
+    @Option(names = "--fault", paramLabel = "'EPOCH_MS [LABEL]'", description = "The time of a fault; repeatable.")
+    private List<String> faultLines = new ArrayList<>();
+
+    @Option(names = "--faults-file", description = "One fault per line. It is read at the end, if it exists.")
+    private @Nullable Path faultsFile;
+
+    @Option(names = "--ready-file", description = "Creates this file once the load can start.")
+    private @Nullable Path readyFile;
+
+    @Option(
+            names = "--progress",
+            converter = Durations.class,
+            defaultValue = "5s",
+            paramLabel = "DURATION",
+            description = "Interval of the progress lines on standard error; 0s for none.")
+    private long progressIntervalMs;
+
+    @Option(names = "--report", description = "Writes the JSON report, with per-second latency, to this file.")
+    private @Nullable Path reportFile;
+
+    @Option(names = "--json", description = "Prints the JSON report instead of text.")
+    private boolean printsJson;
+
+    @Override
+    public Integer call() throws IOException {
+        if (options.threadCount < 1 || consumersPerTopic < 1) {
+            throw new IllegalArgumentException("--threads and --latency-consumers must be at least 1");
+        }
+        if (mode == Mode.LATENCY && !options.isFollowingInput()) {
+            throw new IllegalArgumentException("--mode=latency requires --load-report or --stop-file");
+        }
+        faultLines.forEach(Fault::parseFault);
+        VerifyReport report = verifyJob(JobReader.readJob(jobFile, startFrom));
+        if (reportFile != null) {
+            JsonFiles.writeAtomically(reportFile, report);
+        }
+        command.commandLine().getOut().println(printsJson ? JsonFiles.formatReport(report) : report.formatText());
+        return report.verdict() == VerifyReport.Verdict.MISMATCH ? 1 : 0;
+    }
+
+    private VerifyReport verifyJob(Job job) throws IOException {
+        Consumers consumers = Consumers.fromOptions(client);
+        boolean measuresLatency = mode != Mode.RECOUNT && options.isFollowingInput();
+        ScheduledExecutorService progressTimer = Executors.newSingleThreadScheduledExecutor();
+        try (Verification verification = new Verification(consumers, job, options);
+                LatencyMonitor monitor = new LatencyMonitor()) {
+            if (measuresLatency) {
+                monitor.startConsumers(consumers, job, consumersPerTopic, warmUpMs);
+            }
+            if (progressIntervalMs > 0) {
+                var unused = progressTimer.scheduleAtFixedRate(
+                        () -> printProgress(measuresLatency ? monitor.describeProgress() : "", verification),
+                        progressIntervalMs,
+                        progressIntervalMs,
+                        TimeUnit.MILLISECONDS);
+            }
+            if (readyFile != null) {
+                Files.writeString(readyFile, "");
+            }
+            RecountResult recount = null;
+            if (mode == Mode.LIVE || mode == Mode.RECOUNT) {
+                recount = verification.runRecount();
+            } else {
+                verification.awaitOutput();
+            }
+            LatencyReport latency = measuresLatency ? monitor.finishMeasurement(readFaults()) : null;
+            if (mode == Mode.DEFERRED) {
+                recount = verification.runRecount();
+            }
+            return VerifyReport.createReport(recount, verification.getAcknowledgedCount(), latency);
+        } finally {
+            progressTimer.shutdownNow();
+        }
+    }
+
+    private void printProgress(String latencyProgress, Verification verification) {
+        command.commandLine().getErr().println((latencyProgress + "  " + verification.describeProgress()).strip());
+    }
+
+    private List<Fault> readFaults() throws IOException {
+        List<String> lines = new ArrayList<>(faultLines);
+        if (faultsFile != null && Files.exists(faultsFile)) {
+            lines.addAll(Files.readAllLines(faultsFile));
+        }
+        return lines.stream()
+                .filter(line -> !line.isBlank())
+                .map(Fault::parseFault)
+                .toList();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.gangway.verifier.verify;
+
+import dev.gangway.verifier.latency.LatencyReport;
+import dev.gangway.verifier.recount.RecountResult;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of the {@code verify} command. A part that the mode leaves out is null.
+ *
+ * @param acknowledgedCount the sum over the load reports
+ */
+record VerifyReport(
+        Verdict verdict,
+        @Nullable RecountResult recount,
+        long acknowledgedCount,
+        @Nullable LatencyReport latency) {
+    enum Verdict {
+        EXACT,
+        MISMATCH,
+        NOT_CHECKED
+    }
+
+    static VerifyReport createReport(
+            @Nullable RecountResult recount, long acknowledgedCount, @Nullable LatencyReport latency) {
+        Verdict verdict = recount == null ? Verdict.NOT_CHECKED : recount.isExact() ? Verdict.EXACT : Verdict.MISMATCH;
+        return new VerifyReport(verdict, recount, acknowledgedCount, latency);
+    }
+
+    String formatText() {
+        StringBuilder text = new StringBuilder();
+        if (latency != null) {
+            appendLatency(text, latency);
+        }
+        if (recount != null) {
+            appendRecount(text, recount);
+        }
+        return text.append("verdict: ").append(verdict).toString();
+    }
+
+    private static void appendLatency(StringBuilder text, LatencyReport latency) {
+        text.append(String.format(
+                "%-30s %14s %7s %7s %7s %7s %7s%n", "latency (ms)", "rows", "P50", "P99", "P99.9", "max", "stall"));
+        for (LatencyReport.Topic topic : latency.topics()) {
+            text.append(formatPercentiles(topic.topic(), topic.latency()))
+                    .append(String.format(" %7d%n", topic.stallMs()));
+            if (topic.fromEventTime() != null) {
+                text.append(formatPercentiles("  from event time", topic.fromEventTime()))
+                        .append(System.lineSeparator());
+            }
+        }
+        for (LatencyReport.Recovery fault : latency.faults()) {
+            text.append(String.format(
+                    "%s: stall %,d ms, catch-up %,d ms%n", fault.label(), fault.stallMs(), fault.catchUpMs()));
+        }
+        text.append(String.format("longest GC pause of the verifier: %d ms%n", latency.maxGcPauseMs()));
+    }
+
+    private static String formatPercentiles(String label, LatencyReport.Percentiles latency) {
+        return String.format(
+                "%-30s %,14d %7d %7d %7d %7d",
+                label, latency.rowCount(), latency.p50Ms(), latency.p99Ms(), latency.p999Ms(), latency.maxMs());
+    }
+
+    private void appendRecount(StringBuilder text, RecountResult recount) {
+        recount.recordCounts()
+                .forEach((topic, count) -> text.append(String.format("%-30s %,14d records read%n", topic, count)));
+        text.append(String.format(
+                "late share: %.4f%%; exceptions: %s%n", 100 * recount.lateShare(), recount.exceptionCounts()));
+        if (acknowledgedCount > 0) {
+            text.append(String.format(
+                    "acknowledged records confirmed in the log: %,d of %,d%n",
+                    recount.confirmedAcknowledgedCount(), acknowledgedCount));
+        }
+        text.append(recount.describeMismatches());
+    }
+}
