@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.List;
+import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Reads raw Avro binary datums with Avro's own decoder. */
 final class AvroDecoder extends RecordDecoder {
@@ -47,6 +49,7 @@ final class AvroDecoder extends RecordDecoder {
             case STRING -> readBytes(field, decoder.readLong(), true);
             case BYTES -> readBytes(field, decoder.readLong(), false);
             case FIXED -> readBytes(field, schema.getFixedSize(), false);
+            case ENUM -> readSymbol(field, schema);
             default -> GenericDatumReader.skip(schema, decoder);
         }
     }
@@ -56,8 +59,21 @@ final class AvroDecoder extends RecordDecoder {
             keys[field.keyIndex()].setInteger(value);
         }
         if (field.numberIndex() >= 0) {
-            boolean isMicros = schema.getLogicalType() instanceof LogicalTypes.TimestampMicros;
-            setNumber(field.numberIndex(), isMicros ? Math.floorDiv(value, 1000) : value);
+            setNumber(field.numberIndex(), convertToMs(value, schema.getLogicalType()));
+        }
+    }
+
+    private static long convertToMs(long time, @Nullable LogicalType type) {
+        if (type instanceof LogicalTypes.TimestampMicros) {
+            return Math.floorDiv(time, 1000);
+        }
+        return type instanceof LogicalTypes.TimestampNanos ? Math.floorDiv(time, 1_000_000) : time;
+    }
+
+    private void readSymbol(Field field, Schema schema) throws IOException {
+        byte[] symbol = schema.getEnumSymbols().get(decoder.readEnum()).getBytes(UTF_8);
+        if (field.keyIndex() >= 0) {
+            keys[field.keyIndex()].setText(symbol, symbol.length);
         }
     }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -25,20 +26,20 @@ public final class JobReader {
                 readSource(root.path("source"), file, startFrom),
                 deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
                 windows,
-                requireText(root.path("exceptions"), "exceptions", "output"));
+                root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
     }
 
     private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom) throws IOException {
         Schema schema = null;
         if (!source.path("format").asText("avro").equalsIgnoreCase("json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
-            schema = new Schema.Parser().parse(schemaFile.toFile());
+            schema = new Schema.Parser().setValidateDefaults(false).parse(schemaFile.toFile());
         }
         return new Job.Source(
                 requireText(source, "source", "topic"),
                 schema,
                 requireText(source, "source", "event_time"),
-                Durations.parseMs(requireText(source, "source", "max_out_of_orderness")),
+                Durations.parseMs(source.path("max_out_of_orderness").asText("50ms")),
                 Durations.parseMs(source.path("max_clock_skew").asText("1m")),
                 Durations.parseMs(source.path("producer_timeout").asText("2s")),
                 source.path("mode").asText().equalsIgnoreCase("backfill"),
@@ -49,10 +50,10 @@ public final class JobReader {
     }
 
     private static long parseStartFrom(String text) {
-        return switch (text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
             case "earliest" -> Job.Source.EARLIEST;
             case "latest" -> Job.Source.LATEST;
-            default -> Timestamps.parseMs(text);
+            default -> Timestamps.parseMs(text.replace(' ', 'T'));
         };
     }
 

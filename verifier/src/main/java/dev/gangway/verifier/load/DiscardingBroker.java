@@ -38,7 +38,7 @@ final class DiscardingBroker implements AutoCloseable {
     private static final Uuid TOPIC_ID = new Uuid(1, 2);
 
     private final String topic;
-    private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+    private final ServerSocket serverSocket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final AtomicLongArray endOffsets = new AtomicLongArray(PARTITION_COUNT);
     private final AtomicLong nextProducerId = new AtomicLong();

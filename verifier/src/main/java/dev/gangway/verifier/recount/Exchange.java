@@ -28,7 +28,7 @@ final class Exchange {
 
         /** The low 16 bits of {@code hash} select the shard. */
         void sendEntry(long hash) {
-            LongArrayList buffer = buffers[(int) (hash & 0xFFFF) * buffers.length >>> 16];
+            LongArrayList buffer = buffers[((int) (hash & 0xFFFF) * buffers.length) >>> 16];
             buffer.addElements(buffer.size(), entry);
         }
     }

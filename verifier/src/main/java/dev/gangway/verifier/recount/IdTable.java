@@ -78,7 +78,7 @@ final class IdTable {
 
     /** Returns the index of the id's entry, or of the empty entry that ends its probe sequence. */
     private static int findIndex(long[] words, long idHigh, long idLow) {
-        int index = 2 * (int) ((idHigh >>> 32) * (words.length / 2) >>> 32);
+        int index = 2 * (int) (((idHigh >>> 32) * (words.length / 2)) >>> 32);
         while (words[index + 1] != 0 && (words[index] != idHigh || (words[index + 1] ^ idLow) >>> TIME_BITS != 0)) {
             index = index + 2 == words.length ? 0 : index + 2;
         }

@@ -50,7 +50,7 @@ final class VerifyOptions {
     @Option(
             names = "--lookahead-mib",
             description = "Input that a recount of a backlog buffers before it decides the oldest part.")
-    long lookaheadMib = Runtime.getRuntime().maxMemory() / 4 >> 20;
+    long lookaheadMib = (Runtime.getRuntime().maxMemory() / 4) >> 20;
 
     boolean isFollowingInput() {
         return stopFile != null || !loadReports.isEmpty();

@@ -1,0 +1,49 @@
+package dev.gangway.verifier.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JobReaderTest {
+    @Test
+    void readsExampleJob() throws IOException {
+        Job job = JobReader.readJob(Path.of("../examples/card-velocity.yaml"), null);
+
+        assertThat(job.deduplicate()).isEqualTo(new Job.Deduplicate("event_id", 300_000, "unique-authorizations"));
+        assertThat(job.windows().get(1))
+                .isEqualTo(new Job.Window(
+                        "merchant_id",
+                        List.of(10_000L, 60_000L),
+                        List.of("count_10s", "count_60s"),
+                        100,
+                        false,
+                        "merchant-counts"));
+    }
+
+    @Test
+    void appliesDefaultsToFileWithByteOrderMark(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"),
+                "\uFEFFname: clicks\r\nsource: {topic: in, format: JSON, event_time: at}\r\n");
+
+        assertThat(JobReader.readJob(file, "1970-01-01T00:00:01Z"))
+                .isEqualTo(new Job(
+                        new Job.Source("in", null, "at", 50, 60_000, 2000, false, 1000),
+                        null,
+                        List.of(),
+                        "clicks-exceptions"));
+    }
+
+    @Test
+    void namesMissingField(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("job.yaml"), "source: {format: json}");
+
+        assertThatThrownBy(() -> JobReader.readJob(file, null)).hasMessageContaining("source.topic");
+    }
+}

@@ -1,0 +1,21 @@
+package dev.gangway.verifier.recount;
+
+import static dev.gangway.verifier.format.Hashes.mixBits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class IdTableTest {
+    @Test
+    void retainsExactlyTheIdsWithinRetentionAcrossRebuilds() {
+        IdTable table = new IdTable(50_000);
+        LongStream.rangeClosed(-100_000, 100_000)
+                .forEach(time -> table.putCanonical(mixBits(time), mixBits(~time), time));
+
+        assertThat(LongStream.rangeClosed(-100_000, 150_000)
+                        .filter(time -> table.isRetained(mixBits(time), mixBits(~time), 100_000))
+                        .toArray())
+                .isEqualTo(LongStream.rangeClosed(50_000, 100_000).toArray());
+    }
+}

@@ -1,0 +1,181 @@
+package dev.gangway.verifier.recount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecountTest {
+    private final ReferenceJob reference = new ReferenceJob(7, 1, 300, true, false);
+    private final List<LogRecord> records = reference.listRecords();
+
+    @Property(tries = 400, seed = "1")
+    void acceptsCorrectOutput(@ForAll long seed, @ForAll boolean deduplicates, @ForAll boolean isBackfill) {
+        ReferenceJob correct = new ReferenceJob(seed, 1, 200, deduplicates, isBackfill);
+
+        assertThat(Recount.checkRecords(correct.getJob(), correct.listRecords()).describeMismatches())
+                .isEmpty();
+    }
+
+    @Property(tries = 150, seed = "2")
+    void rejectsAnyMissingOrRepeatedRow(@ForAll long seed, @ForAll boolean isRepeated) {
+        ReferenceJob correct = new ReferenceJob(seed, 1, 100, true, false);
+        List<LogRecord> changed = correct.listRecords();
+        int index = 100 + new Random(seed).nextInt(changed.size() - 100);
+        // Without its exception row, an expired or late record may be a legal unreported copy.
+        if (isRepeated || changed.get(index).topic().equals("exceptions")) {
+            changed.add(changed.get(index));
+        } else {
+            changed.remove(index);
+        }
+
+        assertThat(Recount.checkRecords(correct.getJob(), renumberOffsets(changed))
+                        .isExact())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unique", "instant", "hopping", "exceptions"})
+    void reportsDuplicatedRow(String topic) {
+        int index = findIndex(record -> record.topic().equals(topic));
+        records.add(index, records.get(index));
+
+        assertThat(findViolations()).containsExactly(Violation.DUPLICATE_ROW);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "instant,card,MISSING_ROW",
+        "hopping,card,MISSING_ROW",
+        "exceptions,malformed,MISSING_EXCEPTION",
+        "exceptions,future,MISSING_EXCEPTION"
+    })
+    void reportsMissingRow(String topic, String text, Violation expected) {
+        records.remove(findIndex(
+                record -> record.topic().equals(topic) && readValue(record).contains(text)));
+
+        assertThat(findViolations()).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            ignoreLeadingAndTrailingWhitespace = false,
+            value = {
+                "instant,\"short\":1},\"short\":2},CHANGED_ROW",
+                "hopping,\"long\":,\"long\":9,CHANGED_ROW",
+                "instant,\"card\":,\"card\":1,WRONG_RECORD_KEY",
+                "instant,\"short\",\"other\",UNDECODABLE_ROW",
+                "unique,\"card\":,\"card\": ,UNEXPECTED_ROW",
+                "exceptions,future,malformed,WRONG_EXCEPTION",
+                "exceptions,\"watermark\":,\"watermark\":1,ILLEGAL_WATERMARK",
+                "exceptions,\"offset\":,\"offset\":999,UNEXPECTED_ROW",
+                "exceptions,\"event_id\":,\"event_id\":9,WRONG_RECORD_KEY"
+            })
+    void reportsChangedRow(String topic, String text, String replacement, Violation expected) {
+        int index = findIndex(
+                record -> record.topic().equals(topic) && readValue(record).contains(text));
+        LogRecord row = records.get(index);
+        byte[] value = readValue(row).replace(text, replacement).getBytes(UTF_8);
+        records.set(index, new LogRecord(topic, row.partition(), row.offset(), 0, row.key(), value));
+
+        assertThat(findViolations()).contains(expected);
+    }
+
+    @Test
+    void reportsReorderedRows() {
+        Predicate<LogRecord> isRowOfCard = record -> record.topic().equals("instant") && record.key()[0] == '1';
+        int first = findIndex(isRowOfCard);
+        LogRecord firstRow = records.get(first);
+        Collections.swap(records, first, findIndex(isRowOfCard.and(record -> record.offset() > firstRow.offset())));
+
+        assertThat(findViolations()).containsExactly(Violation.WINDOW_OUT_OF_ORDER);
+    }
+
+    @Test
+    void reportsKeyInTwoPartitions() {
+        int index = findIndex(record -> record.topic().equals("instant"));
+        LogRecord row = records.get(index);
+        records.set(index, new LogRecord(row.topic(), 9, 0, 0, row.key(), row.value()));
+
+        assertThat(findViolations()).containsExactly(Violation.KEY_IN_SEVERAL_PARTITIONS);
+    }
+
+    @Test
+    void reportsOffsetGapWithItsLocation() {
+        records.remove(findIndex(
+                record -> record.topic().equals("instant") && record.partition() == 1 && record.offset() == 3));
+
+        assertThat(Recount.checkRecords(reference.getJob(), records).describeMismatches())
+                .contains("OFFSET_GAP in instant", "partition=1 offset=4, expected 3");
+    }
+
+    @Test
+    void reportsLateRecordThatIsCountedButNotReported() {
+        records.removeIf(record ->
+                record.topic().equals("exceptions") && readValue(record).contains("late"));
+
+        assertThat(findViolations()).contains(Violation.MISSING_ROW, Violation.DROPPED_RECORD);
+    }
+
+    @Test
+    void reportsLostOrReplacedAcknowledgedRecord() {
+        LogDigest acknowledged = new LogDigest();
+        LogDigest intact = new LogDigest();
+        LogDigest damaged = new LogDigest();
+        for (int partition = 0; partition < 3; partition++) {
+            acknowledged.addRecord(partition, 5, 42);
+            intact.addRecord(partition, 5, 42);
+        }
+        damaged.addRecord(0, 5, 42);
+        damaged.addRecord(1, 5, 43);
+        Violations violations = new Violations();
+
+        assertThat(intact.confirmAcknowledged(acknowledged, "input", violations))
+                .isEqualTo(3);
+        assertThat(violations.getTotalCount()).isZero();
+        assertThat(damaged.confirmAcknowledged(acknowledged, "input", violations))
+                .isEqualTo(1);
+        assertThat(violations.getTotalCount()).isEqualTo(2);
+    }
+
+    private List<Violation> findViolations() {
+        return Recount.checkRecords(reference.getJob(), renumberOffsets(records)).mismatches().stream()
+                .map(RecountResult.Mismatch::kind)
+                .toList();
+    }
+
+    private int findIndex(Predicate<LogRecord> condition) {
+        return IntStream.range(0, records.size())
+                .filter(index -> condition.test(records.get(index)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String readValue(LogRecord record) {
+        return new String(record.value(), UTF_8);
+    }
+
+    private static List<LogRecord> renumberOffsets(List<LogRecord> log) {
+        Map<String, Long> counts = new HashMap<>();
+        return log.stream()
+                .map(record -> new LogRecord(
+                        record.topic(),
+                        record.partition(),
+                        counts.merge(record.topic() + record.partition(), 1L, Long::sum) - 1,
+                        record.timestampMs(),
+                        record.key(),
+                        record.value()))
+                .toList();
+    }
+}

@@ -1,0 +1,222 @@
+package dev.gangway.verifier.recount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.verifier.job.Job;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** A random JSON input and its correct output, computed directly from the definitions with the true watermarks. */
+public final class ReferenceJob {
+    public static final int PARTITION_COUNT = 3;
+    public static final long START_MS = 1_000_000_000_000L;
+
+    /** A record and the time from which consumers see it. */
+    public record Published(LogRecord record, long visibleFromMs) {}
+
+    private record Event(int id, int card, long eventTimeMs, long watermarkMs, LogRecord record) {
+        long getEffectiveTimeMs() {
+            return Math.max(eventTimeMs, watermarkMs);
+        }
+
+        boolean isLate() {
+            return eventTimeMs < watermarkMs;
+        }
+    }
+
+    private record Row(String topic, String key, String value, long timeMs) {}
+
+    private final List<Published> log = new ArrayList<>();
+    private final List<Event> events = new ArrayList<>();
+    private final List<Row> rows = new ArrayList<>();
+    private final Map<String, Long> endOffsets = new HashMap<>();
+    /** For each append time, the job's watermark from then on. */
+    private final TreeMap<Long, Long> jobWatermarks = new TreeMap<>();
+
+    private final Job job;
+    private final Random random;
+    private final int unitMs;
+
+    /** Every duration of the job and the input is a small multiple of {@code unitMs}, which makes ties frequent. */
+    public ReferenceJob(long seed, int unitMs, int recordCount, boolean deduplicates, boolean isBackfill) {
+        this.unitMs = unitMs;
+        random = new Random(seed);
+        job = new Job(
+                new Job.Source("input", null, "time", 2L * unitMs, 10L * unitMs, 0, isBackfill, Job.Source.EARLIEST),
+                deduplicates ? new Job.Deduplicate("id", (5L + random.nextInt(30)) * unitMs, "unique") : null,
+                List.of(
+                        createWindow(unitMs, false, "instant"),
+                        createWindow(3L * unitMs, random.nextBoolean(), "hopping")),
+                "exceptions");
+        generateInput(recordCount);
+        List<Event> canonicalCopies = selectCanonicalCopies();
+        job.windows().forEach(window -> countWindows(window, canonicalCopies));
+        rows.sort(Comparator.comparingLong(Row::timeMs));
+        rows.forEach(this::publishRow);
+    }
+
+    public Job getJob() {
+        return job;
+    }
+
+    public List<Published> getLog() {
+        return log;
+    }
+
+    public List<LogRecord> listRecords() {
+        return new ArrayList<>(log.stream().map(Published::record).toList());
+    }
+
+    private static Job.Window createWindow(long slideMs, boolean emitsEveryWindow, String topic) {
+        return new Job.Window(
+                "card", List.of(6 * slideMs, 2 * slideMs), List.of("long", "short"), slideMs, emitsEveryWindow, topic);
+    }
+
+    private void generateInput(int recordCount) {
+        Job.Source source = job.source();
+        long[] watermarks = IntStream.range(0, PARTITION_COUNT)
+                .mapToLong(partition -> source.isBackfill() ? Recount.START_MS : START_MS - 20L * unitMs)
+                .toArray();
+        long nowMs = START_MS;
+        for (int index = 0; index < recordCount; index++) {
+            nowMs += (long) random.nextInt(2) * unitMs;
+            int partition = random.nextInt(PARTITION_COUNT);
+            if (!source.isBackfill() && random.nextInt(3) == 0) {
+                long candidateMs = nowMs - source.maxOutOfOrdernessMs() - (long) random.nextInt(6) * unitMs;
+                watermarks[partition] = Math.max(watermarks[partition], candidateMs);
+            }
+            Event event = appendEvent(partition, nowMs, watermarks[partition]);
+            if (source.isBackfill() && event != null) {
+                watermarks[partition] =
+                        Math.max(watermarks[partition], event.eventTimeMs() - source.maxOutOfOrdernessMs());
+            }
+            jobWatermarks.put(nowMs, Arrays.stream(watermarks).min().orElseThrow());
+        }
+        jobWatermarks.put(nowMs + 1, Recount.END_MS);
+    }
+
+    /** Appends a new event, a copy, a changed copy or a malformed record. Returns null unless it is a candidate. */
+    private Event appendEvent(int partition, long nowMs, long watermarkMs) {
+        Event earlier = events.isEmpty() ? null : events.get(Math.max(0, events.size() - 1 - random.nextInt(60)));
+        int kind = earlier == null ? 9 : random.nextInt(10);
+        int id = kind < 4 ? earlier.id() : log.size();
+        int card = kind < 2 ? earlier.card() : random.nextInt(4);
+        long timeMs = kind < 3
+                ? earlier.eventTimeMs()
+                : nowMs + (long) (random.nextInt(8) == 0 ? random.nextInt(60) - 45 : -random.nextInt(5)) * unitMs;
+        boolean isMalformed = random.nextInt(30) == 0;
+        String value = "{\"id\":" + id + ",\"card\":" + card + (isMalformed ? "" : ",\"time\":" + timeMs) + "}";
+        Event event = new Event(id, card, timeMs, watermarkMs, appendRecord("input", partition, nowMs, null, value));
+        if (isMalformed) {
+            addException("malformed", event);
+        } else if (timeMs > nowMs + job.source().maxClockSkewMs()) {
+            addException("future", event);
+        } else if (job.deduplicate() != null
+                && timeMs < watermarkMs - job.deduplicate().retentionMs()) {
+            addException("expired", event);
+        } else {
+            events.add(event);
+            return event;
+        }
+        return null;
+    }
+
+    private List<Event> selectCanonicalCopies() {
+        events.sort(Comparator.comparingLong(Event::getEffectiveTimeMs)
+                .thenComparing(Event::isLate)
+                .thenComparingInt(event -> event.record().partition())
+                .thenComparingLong(event -> event.record().offset()));
+        Map<Integer, Long> canonicalTimes = new HashMap<>();
+        List<Event> canonicalCopies = new ArrayList<>();
+        for (Event event : events) {
+            if (job.deduplicate() != null) {
+                Long canonicalMs = canonicalTimes.get(event.id());
+                if (canonicalMs != null
+                        && event.getEffectiveTimeMs() - canonicalMs
+                                <= job.deduplicate().retentionMs()) {
+                    continue;
+                }
+                canonicalTimes.put(event.id(), event.getEffectiveTimeMs());
+                rows.add(new Row(
+                        "unique", null, new String(event.record().value(), UTF_8), event.getEffectiveTimeMs() + 1));
+            }
+            canonicalCopies.add(event);
+            if (event.isLate()) {
+                addException("late", event);
+            }
+        }
+        return canonicalCopies;
+    }
+
+    private void countWindows(Job.Window window, List<Event> copies) {
+        long slideMs = window.slideMs();
+        TreeSet<Long> windowEnds = new TreeSet<>();
+        for (Event copy : copies) {
+            IntStream.rangeClosed(1, 7)
+                    .forEach(step -> windowEnds.add((copy.getEffectiveTimeMs() / slideMs + step) * slideMs));
+        }
+        for (long windowEnd : windowEnds) {
+            for (int card = 0; card < 4; card++) {
+                List<Event> counted =
+                        findCounted(copies, card, windowEnd, window.sizesMs().get(0));
+                if (counted.stream()
+                        .anyMatch(copy ->
+                                window.emitsEveryWindow() || copy.getEffectiveTimeMs() >= windowEnd - slideMs)) {
+                    String value = String.format(
+                            "{\"card\":%d,\"window_end\":%d,\"long\":%d,\"short\":%d}",
+                            card,
+                            windowEnd,
+                            counted.size(),
+                            findCounted(
+                                            copies,
+                                            card,
+                                            windowEnd,
+                                            window.sizesMs().get(1))
+                                    .size());
+                    rows.add(new Row(window.outputTopic(), Integer.toString(card), value, windowEnd));
+                }
+            }
+        }
+    }
+
+    private static List<Event> findCounted(List<Event> copies, int card, long windowEnd, long sizeMs) {
+        return copies.stream()
+                .filter(copy -> copy.card() == card && copy.getEffectiveTimeMs() < windowEnd)
+                .filter(copy -> copy.eventTimeMs() >= windowEnd - sizeMs && copy.eventTimeMs() < windowEnd)
+                .toList();
+    }
+
+    private void addException(String reason, Event event) {
+        String id = job.deduplicate() == null ? null : Integer.toString(event.id());
+        String value = String.format(
+                "{\"reason\":\"%s\",\"partition\":%d,\"offset\":%d,\"watermark\":%d,\"event_id\":%s,\"detail\":\"time\"}",
+                reason, event.record().partition(), event.record().offset(), event.watermarkMs(), id);
+        rows.add(new Row("exceptions", id, value, event.watermarkMs() + 1));
+    }
+
+    private void publishRow(Row row) {
+        long visibleFromMs = jobWatermarks.entrySet().stream()
+                .filter(entry -> entry.getValue() >= row.timeMs())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        int partition = Math.floorMod((row.key() == null ? row.value() : row.key()).hashCode(), PARTITION_COUNT);
+        appendRecord(row.topic(), partition, visibleFromMs, row.key(), row.value());
+    }
+
+    private LogRecord appendRecord(String topic, int partition, long timeMs, String key, String value) {
+        long offset = endOffsets.merge(topic + partition, 1L, Long::sum) - 1;
+        LogRecord record = new LogRecord(
+                topic, partition, offset, timeMs, key == null ? null : key.getBytes(UTF_8), value.getBytes(UTF_8));
+        log.add(new Published(record, timeMs));
+        return record;
+    }
+}

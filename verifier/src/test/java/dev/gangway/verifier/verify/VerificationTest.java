@@ -1,0 +1,78 @@
+package dev.gangway.verifier.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.verifier.recount.RecountResult;
+import dev.gangway.verifier.recount.ReferenceJob;
+import dev.gangway.verifier.recount.Violation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class VerificationTest {
+    private static final int UNIT_MS = 500;
+
+    private final VerifyOptions options = new VerifyOptions();
+
+    @ParameterizedTest
+    @CsvSource({"1,true", "2,true", "3,false"})
+    void followsRunningJob(long seed, boolean deduplicates, @TempDir Path directory) throws IOException {
+        ReferenceJob reference = new ReferenceJob(seed, UNIT_MS, 500, deduplicates, false);
+        long endMs = reference.getLog().stream()
+                .mapToLong(ReferenceJob.Published::visibleFromMs)
+                .max()
+                .orElseThrow();
+        AtomicLong clockMs = new AtomicLong(ReferenceJob.START_MS);
+        options.stopFile = directory.resolve("stop");
+        // Time advances with every look at the log, so records appear between any two steps of the driver.
+        LongSupplier advanceClock = () -> {
+            if (clockMs.addAndGet(UNIT_MS) > endMs) {
+                options.stopFile = directory;
+            }
+            return clockMs.get();
+        };
+
+        RecountResult result = runRecount(reference, reference.getLog(), advanceClock);
+
+        assertThat(result.describeMismatches()).isEmpty();
+        assertThat(result.recordCounts().values().stream().reduce(0L, Long::sum))
+                .isEqualTo(reference.getLog().size());
+    }
+
+    @Test
+    void recountsBackfillWithoutLookahead() throws IOException {
+        ReferenceJob reference = new ReferenceJob(4, 86_400_000, 500, true, true);
+        options.lookaheadMib = 0;
+
+        assertThat(runRecount(reference, reference.getLog(), () -> Long.MAX_VALUE)
+                        .describeMismatches())
+                .isEmpty();
+    }
+
+    @Test
+    void reportsLastRowAsMissingAfterCompletionTimeout() throws IOException {
+        ReferenceJob reference = new ReferenceJob(5, UNIT_MS, 100, true, false);
+        List<ReferenceJob.Published> log = new ArrayList<>(reference.getLog());
+        log.remove(log.size() - 1);
+
+        assertThat(runRecount(reference, log, () -> Long.MAX_VALUE).mismatches())
+                .extracting(RecountResult.Mismatch::kind)
+                .containsExactly(Violation.MISSING_ROW);
+    }
+
+    private RecountResult runRecount(ReferenceJob reference, List<ReferenceJob.Published> log, LongSupplier clockMs)
+            throws IOException {
+        options.threadCount = 3;
+        try (var verification = new Verification(
+                (maxPollRecords, maxFetchBytes) -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
+            return verification.runRecount();
+        }
+    }
+}
