@@ -1,0 +1,58 @@
+package dev.gangway.operators.deduplicate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.Key;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class IdSetTest {
+    private final IdBatch batch = new IdBatch();
+    private final Key id = new Key();
+
+    @Test
+    void idsWithEqualHashesAreDistinct() {
+        Map<Integer, Long> valuesByHash = new HashMap<>();
+        Long first = null;
+        long second = 0;
+        while (first == null) {
+            id.setLong(++second);
+            first = valuesByHash.put(IdSet.computeHash(id.getBytes(), 0, id.getLength()), second);
+        }
+        IdSet ids = new IdSet(1000);
+        assertThat(addId(ids, id.setLong(first), 0)).isPositive();
+        assertThat(addId(ids, id.setLong(second), 1)).isPositive();
+        ids.undoFrom(1);
+        assertThat(addId(ids, id.setLong(first), 2)).isNegative();
+        assertThat(addId(ids, id.setLong(second), 2)).isPositive();
+    }
+
+    /** Each 256-byte id takes a page of its own, so that positions pass the 35 bits of a slot quickly. */
+    @Test
+    void resultsAreExactWhenSlotPositionsWrap() {
+        int retentionMs = 8;
+        IdSet ids = new IdSet(retentionMs);
+        byte[] content = new byte[Key.MAX_CONTENT_BYTES];
+        long wrongResultCount = 0;
+        long position = 0;
+        for (long time = 0; position < (1L << 35) + (1L << 24); time++) {
+            Bytes.putLong(content, 0, time % 1000);
+            position = addId(ids, id.setBytes(content, 0, content.length), time);
+            Bytes.putLong(content, 0, Math.max(0, time - retentionMs) % 1000);
+            long duplicateResult = addId(ids, id.setBytes(content, 0, content.length), time);
+            wrongResultCount += position > 0 && duplicateResult < 0 ? 0 : 1;
+            ids.releaseBefore(time);
+        }
+        assertThat(wrongResultCount).isZero();
+        assertThat(ids.getTotalMemoryBytes()).isLessThan(10_000);
+    }
+
+    private long addId(IdSet ids, Key key, long time) {
+        batch.reset(key.getBytes());
+        batch.addId(time, 0);
+        ids.addIds(batch);
+        return batch.results[0];
+    }
+}

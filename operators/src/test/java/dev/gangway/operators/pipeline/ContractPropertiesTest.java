@@ -1,0 +1,78 @@
+package dev.gangway.operators.pipeline;
+
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/** The rows equal those of a naive model, for any arrival order, epoch cuts, emission lag, undo and restore. */
+class ContractPropertiesTest {
+    @Property(tries = 600, seed = "1", shrinking = ShrinkingMode.OFF)
+    void matchesModelWithFewKeys(@ForAll Random random) {
+        verifyWorkload(Workload.generateWorkload(random, 1 + random.nextInt(300), 12, 40), random);
+    }
+
+    /** Large enough for segments to split, be rebuilt and shrink, and for pages to be recycled. */
+    @Property(tries = 8, seed = "2", shrinking = ShrinkingMode.OFF)
+    void matchesModelWithLargeTables(@ForAll Random random) {
+        verifyWorkload(Workload.generateWorkload(random, 30_000, 20_000, 5000), random);
+    }
+
+    private static void verifyWorkload(Workload workload, Random random) {
+        List<Event> events = workload.events();
+        long historyStart =
+                random.nextInt(5) == 0 ? events.get(events.size() / 3).effectiveTime() : Watermarks.MIN;
+        Pipeline pipeline = new Pipeline(workload.job(), random.nextBoolean(), historyStart);
+        int maxEpochEvents = 2 + random.nextInt(events.size() / 8 + 1) + events.size() / 100;
+        long watermark = Watermarks.MIN;
+        int sentCount = 0;
+        while (watermark < Watermarks.MAX) {
+            int index = countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents);
+            watermark = index >= events.size()
+                    ? Watermarks.MAX
+                    : Math.max(watermark, events.get(index).effectiveTime() + random.nextInt(4) - 1);
+            int endIndex =
+                    Math.min(events.size(), countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents));
+            if (endIndex > sentCount) {
+                List<Event> arrivals = new ArrayList<>(events.subList(sentCount, endIndex));
+                Collections.shuffle(arrivals, random);
+                arrivals.forEach(pipeline::sendEvent);
+                sentCount = endIndex;
+            }
+            runEpoch(pipeline, watermark, maxEpochEvents, random);
+            if (random.nextInt(6) == 0) {
+                watermark = pipeline.restartAttempt(random);
+                sentCount = countEventsBelow(events, watermark);
+            }
+        }
+        pipeline.completeEpoch(Watermarks.MAX);
+        pipeline.assertResults(events);
+    }
+
+    private static void runEpoch(Pipeline pipeline, long watermark, int maxEpochEvents, Random random) {
+        pipeline.advanceInputs(watermark);
+        for (WindowStage stage : pipeline.windowStages) {
+            for (int keyGroup = 0; keyGroup < stage.groups.length; keyGroup++) {
+                for (int callCount = random.nextInt(3); callCount > 0; callCount--) {
+                    stage.emitRows(keyGroup, watermark, 1 + random.nextInt(4 * maxEpochEvents));
+                }
+            }
+        }
+        if (random.nextInt(3) == 0) {
+            pipeline.commitEpoch();
+        }
+        if (random.nextBoolean()) {
+            pipeline.releaseCommittedState();
+        }
+    }
+
+    private static int countEventsBelow(List<Event> events, long watermark) {
+        return (int) events.stream()
+                .takeWhile(event -> event.effectiveTime() < watermark)
+                .count();
+    }
+}

@@ -1,0 +1,27 @@
+package dev.gangway.operators.pipeline;
+
+import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** JSON jobs for tests. */
+public final class Jobs {
+    static final long NO_DEDUPLICATION = -1;
+
+    private Jobs() {}
+
+    public static JobSpec createJob(int keyGroupCount, long retentionMs, JobSpec.Window... windows) {
+        JobSpec.Source source = new JobSpec.Source(
+                "input", JobSpec.Format.JSON, null, "time", 50, 60_000, 2000, 45_000, JobSpec.Mode.LIVE, 0);
+        JobSpec.Deduplicate deduplicate =
+                retentionMs == NO_DEDUPLICATION ? null : new JobSpec.Deduplicate("id", retentionMs, "unique");
+        return new JobSpec("test", 1, 1, keyGroupCount, source, deduplicate, List.of(windows), "exceptions");
+    }
+
+    public static JobSpec.Window createWindow(int stageId, JobSpec.Emit emit, long slideMs, Long... sizesMs) {
+        List<String> countFields = IntStream.range(0, sizesMs.length)
+                .mapToObj(index -> "c" + index)
+                .toList();
+        return new JobSpec.Window(stageId, "key", List.of(sizesMs), countFields, slideMs, emit, "counts" + stageId);
+    }
+}

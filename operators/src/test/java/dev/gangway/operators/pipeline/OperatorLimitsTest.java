@@ -1,0 +1,161 @@
+package dev.gangway.operators.pipeline;
+
+import static dev.gangway.protocol.job.JobSpec.Emit.EVERY_WINDOW;
+import static dev.gangway.protocol.job.JobSpec.Emit.ON_EVENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Memory, work and message bounds, and the refusal of calls that would corrupt state. */
+class OperatorLimitsTest {
+    private static final long START_TIME = 1_800_000_000_000L;
+    private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void memoryLevelsOffAndIsFreedWhenIdle() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 2000, Jobs.createWindow(1, ON_EVENT, 1, 500L, 2000L)));
+        DeduplicateKeyGroup ids = pipeline.deduplicateGroups[0];
+        WindowKeyGroup counts = pipeline.windowStages.get(0).groups[0];
+        int eventsPerMs = 25;
+        long retainedCount = 2000L * eventsPerMs;
+        long time = START_TIME;
+        for (; time < START_TIME + 8000; time++) {
+            for (int index = 0; index < eventsPerMs; index++) {
+                String key = Long.toString(random.nextLong(retainedCount / 4) + time - START_TIME);
+                pipeline.sendEvent(Event.createOnTime(generateId(), key, time));
+            }
+            if (time % 25 == 0) {
+                pipeline.completeEpoch(time);
+                assertThat(ids.getMemoryBytes()).isLessThan(40 * retainedCount);
+                assertThat(counts.getMemoryBytes()).isLessThan(24 * retainedCount);
+            }
+        }
+        pipeline.completeEpoch(time + 2001);
+        assertThat(ids.getIdCount()).isZero();
+        assertThat(ids.getMemoryBytes()).isZero();
+        assertThat(counts.getMemoryBytes()).isZero();
+    }
+
+    @Test
+    void tablesShrinkWhenTrafficFalls() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 100, Jobs.createWindow(1, ON_EVENT, 1, 100L)));
+        for (int index = 0; index < 50_000; index++) {
+            pipeline.sendEvent(Event.createOnTime(generateId(), "key" + index, START_TIME + index % 10));
+        }
+        for (long time = START_TIME + 10; time < START_TIME + 30_000; time += 25) {
+            pipeline.sendEvent(Event.createOnTime(generateId(), "key" + time % 10_000, time));
+            pipeline.completeEpoch(time);
+        }
+        assertThat(pipeline.deduplicateGroups[0].getMemoryBytes()).isBetween(1L, 20_000L);
+        assertThat(pipeline.windowStages.get(0).groups[0].getMemoryBytes()).isBetween(1L, 40_000L);
+    }
+
+    @Test
+    void hotKeyIsRoutedOncePerSlideAndEpoch() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(4, 1000, Jobs.createWindow(1, ON_EVENT, 100, 1000L)));
+        for (int index = 0; index < 20_000; index++) {
+            pipeline.sendEvent(Event.createOnTime(generateId(), "hot", START_TIME + index % 200));
+        }
+        pipeline.completeEpoch(START_TIME + 150);
+        pipeline.completeEpoch(START_TIME + 200);
+        assertThat(pipeline.routedCountRecords).isEqualTo(3);
+        assertThat(pipeline.deduplicateOperator.getUniqueCount()).isEqualTo(20_000);
+        assertThat(pipeline.windowStages.get(0).listRowsByKey().get("hot"))
+                .containsExactly(List.of(START_TIME + 100, 10_000L), List.of(START_TIME + 200, 20_000L));
+    }
+
+    @Test
+    void hotIdIsRetainedOnce() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 1000));
+        for (int index = 0; index < 20_000; index++) {
+            pipeline.sendEvent(Event.createOnTime("hot", "key", START_TIME + index % 1001));
+        }
+        pipeline.completeEpoch(START_TIME + 1000);
+        assertThat(pipeline.deduplicateGroups[0].getIdCount()).isEqualTo(1);
+        pipeline.completeEpoch(START_TIME + 1001);
+        assertThat(pipeline.deduplicateOperator.getDuplicateCount()).isEqualTo(19_999);
+    }
+
+    @Test
+    void emptyWindowsTakeNoWork() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, EVERY_WINDOW, 1, 3L)));
+        List<Event> events = List.of(
+                Event.createOnTime("a", "key", START_TIME), Event.createOnTime("b", "key", START_TIME + 100 * YEAR_MS));
+        events.forEach(pipeline::sendEvent);
+        pipeline.advanceInputs(Watermarks.MAX);
+        assertThat(pipeline.windowStages.get(0).emitRows(0, Watermarks.MAX, 20)).isTrue();
+        pipeline.assertResults(events);
+    }
+
+    @Test
+    void emitStopsAfterMaxWork() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 60_000L)));
+        WindowStage stage = pipeline.windowStages.get(0);
+        for (int index = 0; index < 5000; index++) {
+            pipeline.sendEvent(Event.createOnTime(generateId(), "key", START_TIME + index));
+        }
+        pipeline.advanceInputs(START_TIME + 5000);
+        long pendingBytes = stage.groups[0].getPendingBytes();
+        assertThat(stage.emitRows(0, START_TIME + 5000, 100)).isFalse();
+        assertThat(stage.groups[0].getRowCount()).isBetween(1L, 100L);
+        assertThat(stage.groups[0].getEmittedThrough()).isEqualTo(START_TIME + stage.groups[0].getRowCount());
+        assertThat(stage.groups[0].getPendingBytes()).isBetween(pendingBytes * 9 / 10, pendingBytes - 1);
+    }
+
+    @Test
+    void retentionOfAYearIsExactToTheMillisecond() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, YEAR_MS, Jobs.createWindow(1, ON_EVENT, 1, 2 * YEAR_MS)));
+        List<Event> events = new ArrayList<>();
+        for (long delayMs : new long[] {0, 1L << 31, 1L << 32, YEAR_MS, YEAR_MS + 1, 2 * YEAR_MS + 2}) {
+            Event event = new Event("id", "key", START_TIME + delayMs, START_TIME + delayMs, 0, delayMs, false);
+            events.add(event);
+            pipeline.sendEvent(event);
+            pipeline.completeEpoch(event.effectiveTime() + 1);
+        }
+        assertThat(pipeline.deduplicateOperator.getUniqueCount()).isEqualTo(3);
+        pipeline.assertResults(events);
+    }
+
+    @Test
+    void largeReleaseIsSplitAtTimeBoundaries() {
+        JobSpec job = Jobs.createJob(1, 1000);
+        Pipeline pipeline = new Pipeline(job);
+        for (int index = 0; index < 100_000; index++) {
+            pipeline.sendEvent(Event.createOnTime(generateId(), "key", START_TIME + index % 100));
+        }
+        pipeline.completeEpoch(START_TIME + 100);
+        DeduplicateKeyGroup restored = new DeduplicateKeyGroup(job, 0);
+        assertThat(pipeline.idChangelog.getBatches()).hasSizeGreaterThan(2);
+        for (RecordedTopic.Batch batch : pipeline.idChangelog.getBatches()) {
+            restored.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+            assertThat(batch.bytes().length).isLessThan(1 << 20);
+            assertThat(restored.getIdCount()).isEqualTo(1000 * (batch.getTimestamp() - START_TIME));
+        }
+    }
+
+    @Test
+    void callsBehindTheWatermarkAreRefused() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 10L)));
+        pipeline.completeEpoch(100);
+        assertThatThrownBy(() -> pipeline.sendEvent(Event.createOnTime("id", "key", 99)))
+                .hasMessageContaining("effectiveTime=99");
+        assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undo(99)).hasMessageContaining("watermark=99");
+        assertThatThrownBy(() -> pipeline.windowStages.get(0).groups[0].rewind(99))
+                .hasMessageContaining("emittedThrough=99");
+    }
+
+    private String generateId() {
+        return new UUID(random.nextLong(), random.nextLong()).toString();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.gangway.operators.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.window.WindowInput;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** All key groups of one window stage, driven as a worker drives them. */
+final class WindowStage {
+    final JobSpec.Window window;
+    final WindowInput[] inputs;
+    final WindowKeyGroup[] groups;
+    final RecordedTopic changelog = new RecordedTopic();
+    final RecordedTopic rows = new RecordedTopic();
+
+    private final JobSpec job;
+    private final long historyStart;
+    private final long[] committedEmittedThrough;
+
+    WindowStage(JobSpec job, JobSpec.Window window, long historyStart) {
+        this.job = job;
+        this.window = window;
+        this.historyStart = historyStart;
+        inputs = new WindowInput[job.maxParallelism()];
+        groups = new WindowKeyGroup[job.maxParallelism()];
+        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup));
+        Arrays.setAll(groups, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart));
+        committedEmittedThrough = new long[groups.length];
+        Arrays.fill(committedEmittedThrough, Watermarks.MIN);
+    }
+
+    void advanceInputs(long watermark) {
+        for (WindowInput input : inputs) {
+            input.advance(watermark, (keyGroup, batch, offset, length) -> {
+                changelog.write(keyGroup, batch, offset, length);
+                groups[keyGroup].applyChangelog(batch, offset, length);
+            });
+        }
+    }
+
+    boolean emitRows(int keyGroup, long watermark, int maxWork) {
+        WindowKeyGroup group = groups[keyGroup];
+        long previous = group.getEmittedThrough();
+        boolean complete = group.emit(watermark, maxWork, rows);
+        if (complete) {
+            assertThat(group.getEmittedThrough()).isEqualTo(watermark);
+            assertThat(group.getPendingBytes()).isZero();
+        } else {
+            assertThat(group.getEmittedThrough()).isBetween(previous, watermark);
+        }
+        return complete;
+    }
+
+    void commitEpoch() {
+        changelog.commitBatches();
+        rows.commitBatches();
+        Arrays.setAll(committedEmittedThrough, keyGroup -> groups[keyGroup].getEmittedThrough());
+    }
+
+    void releaseCommittedState() {
+        for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
+            groups[keyGroup].release(committedEmittedThrough[keyGroup]);
+        }
+    }
+
+    /** Each key group is either undone or restored from its changelog. */
+    void restartAttempt(long committedWatermark, Random random) {
+        changelog.discardUncommittedBatches();
+        rows.discardUncommittedBatches();
+        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup));
+        for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
+            if (random.nextInt(3) == 0) {
+                restoreKeyGroup(keyGroup, random);
+            } else {
+                groups[keyGroup].rewind(committedEmittedThrough[keyGroup]);
+                groups[keyGroup].undo(committedWatermark);
+                groups[keyGroup].skipThrough(committedEmittedThrough[keyGroup]);
+            }
+        }
+    }
+
+    Map<String, List<List<Long>>> listRowsByKey() {
+        Map<String, List<List<Long>>> rowsByKey = new HashMap<>();
+        for (RecordedTopic.Row row : rows.listRows()) {
+            List<Long> fields = new ArrayList<>();
+            var value = row.parseValue();
+            fields.add(value.get("window_end").asLong());
+            window.countFields().forEach(field -> fields.add(value.get(field).asLong()));
+            assertThat(value.get("key").asText()).isEqualTo(row.key());
+            rowsByKey.computeIfAbsent(row.key(), unused -> new ArrayList<>()).add(fields);
+        }
+        return rowsByKey;
+    }
+
+    private void restoreKeyGroup(int keyGroup, Random random) {
+        WindowKeyGroup group = new WindowKeyGroup(job, window, keyGroup, historyStart);
+        long emittedThrough = committedEmittedThrough[keyGroup];
+        group.skipThrough(emittedThrough);
+        for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, emittedThrough - group.getHistoryMs())) {
+            group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+            if (random.nextBoolean()) {
+                group.emit(batch.getTimestamp(), 1 + random.nextInt(100), rows);
+                group.release(emittedThrough);
+            }
+        }
+        groups[keyGroup] = group;
+    }
+}
