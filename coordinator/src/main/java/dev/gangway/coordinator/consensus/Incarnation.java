@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -64,7 +66,7 @@ final class Incarnation implements AutoCloseable {
         }
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, types) -> builder.intercept(new RecipientFilter(peerId))
+                (builder, types) -> builder.intercept(new RecipientFilter(peerId, () -> division != null))
                         .addService(RecoveryRpc.createService(
                                 nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
                                 requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
@@ -233,5 +235,9 @@ final class Incarnation implements AutoCloseable {
             machine.detach();
         }
         server.close();
+        // That call returns at once if Ratis is closing itself. The next incarnation must read the final log.
+        while (server.getLifeCycleState() != LifeCycle.State.CLOSED) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
     }
 }

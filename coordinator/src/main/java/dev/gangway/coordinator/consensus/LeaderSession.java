@@ -32,7 +32,7 @@ final class LeaderSession {
     private final StateMachineRelay relay;
     private final long term;
 
-    /** Ratis appends on the submitting thread's time, which may include a wait for the disk; one thread keeps order. */
+    /** A submission blocks until Ratis has queued the entry, which may wait for the disk. One thread keeps the order. */
     private final ExecutorService proposerThread = new ThreadPoolExecutor(
             1,
             1,

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * returns with an intact, empty or old data directory.
  */
 public final class RatisMetadataLog implements MetadataLog, RecoveryControl, AutoCloseable {
+    /** gRPC logs to java.util.logging, which keeps a level only while the logger is referenced. */
+    private static final Logger GRPC_LOGGER = Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
     static {
+        GRPC_LOGGER.setLevel(Level.SEVERE);
         // Ratis would call System.exit when it cannot bind its port.
         ExitUtils.disableSystemExit();
     }

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -21,8 +22,11 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  */
 final class RecipientFilter implements ServerInterceptor {
     private final ByteString peerId;
+private final BooleanSupplier hasStarted;
 
-    RecipientFilter(String peerId) {
+/** Until {@code hasStarted}, Ratis would accept a snapshot into a log that it has not opened. */
+RecipientFilter(String peerId, BooleanSupplier hasStarted) {
+this.hasStarted = hasStarted;
         this.peerId = ByteString.copyFromUtf8(peerId);
     }
 
@@ -45,9 +49,9 @@ final class RecipientFilter implements ServerInterceptor {
                 if (rejected) {
                     return;
                 }
-                rejected = !peerId.equals(getHeader(request).getReplyId());
+                rejected = !hasStarted.getAsBoolean() || !peerId.equals(getHeader(request).getReplyId());
                 if (rejected) {
-                    call.close(Status.NOT_FOUND.withDescription("the addressed incarnation has ended"), new Metadata());
+                    call.close(Status.NOT_FOUND.withDescription("the addressed incarnation is not running"), new Metadata());
                 } else {
                     super.onMessage(request);
                 }

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *       Retiring is always safe: it equals a crash and a restart.
  * </ol>
  *
- * <p>Two groups founded at different instants cannot both be without a predecessor's commits and elect a leader: the
- * incarnations of the earlier one that were still unused are also founders of the later one, so their majorities
- * intersect. A group that never had a leader has no entry, and its stored logs are ignored in step 2.
+ * <p>A founder may act late on an old instant. Its group then has a live majority only among incarnations that were still
+ * unused at the later instant, and those are founders of the later group too. So the two majorities intersect, and at
+ * most one of the groups elects a leader. A group that never had a leader has no entry, so step 2 ignores its logs.
  */
 final class RecoveryPolicy {
     /** A replica counts as reachable for this long, which covers the time in which it changes its incarnation. */

@@ -11,9 +11,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Execution(ExecutionMode.CONCURRENT) // The tests mostly wait for timeouts.
 class RatisMetadataLogTest {
     @TempDir
     Path directory;
@@ -81,9 +84,9 @@ class RatisMetadataLogTest {
     @EnumSource(names = {"EMPTY", "OLD"})
     void replicasThatLackCommitsWaitForTheOneThatHasThem(DiskState diskState) throws IOException {
         startCluster(3);
-        String holderId = cluster.waitForLeader().getNodeId();
-        String laggingId = cluster.findFollowerIds().get(0);
-        String resetId = cluster.findFollowerIds().get(1);
+        String holderId = "coordinator-0";
+String laggingId = "coordinator-1";
+String resetId = "coordinator-2";
         cluster.saveDisk(resetId);
         cluster.stopReplica(laggingId);
         cluster.commitValues(100);
@@ -107,7 +110,7 @@ class RatisMetadataLogTest {
     void restartedReplicaDoesNotVoteForItsPreviousIncarnation() throws IOException {
         startCluster(3);
         String leaderId = cluster.waitForLeader().getNodeId();
-        String restartedId = cluster.findFollowerIds().get(0);
+        String restartedId = cluster.findOtherNodeId(leaderId);
         cluster.stopReplica(restartedId);
         cluster.commitValues(5);
         cluster.stopReplica(leaderId);
