@@ -22,11 +22,11 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  */
 final class RecipientFilter implements ServerInterceptor {
     private final ByteString peerId;
-private final BooleanSupplier hasStarted;
+    private final BooleanSupplier hasStarted;
 
-/** Until {@code hasStarted}, Ratis would accept a snapshot into a log that it has not opened. */
-RecipientFilter(String peerId, BooleanSupplier hasStarted) {
-this.hasStarted = hasStarted;
+    /** Until {@code hasStarted}, Ratis would accept a snapshot into a log that it has not opened. */
+    RecipientFilter(String peerId, BooleanSupplier hasStarted) {
+        this.hasStarted = hasStarted;
         this.peerId = ByteString.copyFromUtf8(peerId);
     }
 
@@ -49,9 +49,12 @@ this.hasStarted = hasStarted;
                 if (rejected) {
                     return;
                 }
-                rejected = !hasStarted.getAsBoolean() || !peerId.equals(getHeader(request).getReplyId());
+                rejected = !hasStarted.getAsBoolean()
+                        || !peerId.equals(getHeader(request).getReplyId());
                 if (rejected) {
-                    call.close(Status.NOT_FOUND.withDescription("the addressed incarnation is not running"), new Metadata());
+                    call.close(
+                            Status.NOT_FOUND.withDescription("the addressed incarnation is not running"),
+                            new Metadata());
                 } else {
                     super.onMessage(request);
                 }

@@ -85,8 +85,8 @@ class RatisMetadataLogTest {
     void replicasThatLackCommitsWaitForTheOneThatHasThem(DiskState diskState) throws IOException {
         startCluster(3);
         String holderId = "coordinator-0";
-String laggingId = "coordinator-1";
-String resetId = "coordinator-2";
+        String laggingId = "coordinator-1";
+        String resetId = "coordinator-2";
         cluster.saveDisk(resetId);
         cluster.stopReplica(laggingId);
         cluster.commitValues(100);
@@ -145,8 +145,8 @@ String resetId = "coordinator-2";
     @Test
     void fiveReplicasSurviveRepeatedCrashesDuringRejoins() throws IOException, InterruptedException {
         startCluster(5);
-        List<String> restartedIds = List.of(
-                cluster.waitForLeader().getNodeId(), cluster.findFollowerIds().get(0));
+        String leaderId = cluster.waitForLeader().getNodeId();
+        List<String> restartedIds = List.of(leaderId, cluster.findOtherNodeId(leaderId));
         for (int uptimeMs : new int[] {0, 120, 250}) {
             for (String nodeId : restartedIds) {
                 cluster.stopReplica(nodeId);
@@ -164,10 +164,10 @@ String resetId = "coordinator-2";
         TestReplica leader = cluster.waitForLeader();
         leader.getLog().transferLeadership();
         leader.proposeUpTo(500);
-        TestCluster.createWait()
-                .until(() -> cluster.findLeader()
-                        .filter(next -> !next.equals(leader))
-                        .isPresent());
+        TestCluster.createWait().until(() -> {
+            leader.getLog().transferLeadership();
+            return cluster.findLeader().filter(next -> !next.equals(leader)).isPresent();
+        });
         cluster.commitValues(1000);
         cluster.waitUntilConverged();
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -60,7 +61,7 @@ final class TestCluster implements AutoCloseable {
         replica.start();
     }
 
-    void stopReplica(String nodeId) throws IOException {
+    void stopReplica(String nodeId) {
         replicas.remove(nodeId).close();
     }
 
@@ -90,11 +91,11 @@ final class TestCluster implements AutoCloseable {
         return createWait().until(this::findLeader, Optional::isPresent).orElseThrow();
     }
 
-    List<String> findFollowerIds() {
-        String leaderId = waitForLeader().getNodeId();
-        return replicas.keySet().stream()
-                .filter(nodeId -> !nodeId.equals(leaderId))
-                .toList();
+    String findOtherNodeId(String excludedId) {
+        return getNodeIds().stream()
+                .filter(nodeId -> !nodeId.equals(excludedId))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Checks that the leader has everything committed so far, then commits {@code count} more numbers. */
@@ -138,14 +139,17 @@ final class TestCluster implements AutoCloseable {
         return await().atMost(Duration.ofSeconds(60)).pollInterval(Duration.ofMillis(10));
     }
 
-    void stopAll() throws IOException {
-        for (String nodeId : List.copyOf(replicas.keySet())) {
-            stopReplica(nodeId);
-        }
+    /** Stops the replicas in parallel, because closing a Ratis server waits for up to a few seconds. */
+    void stopAll() {
+        List<CompletableFuture<Void>> stops = replicas.values().stream()
+                .map(replica -> CompletableFuture.runAsync(replica::close, task -> new Thread(task).start()))
+                .toList();
+        replicas.clear();
+        stops.forEach(CompletableFuture::join);
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         stopAll();
     }
 }

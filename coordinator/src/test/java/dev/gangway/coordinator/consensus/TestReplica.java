@@ -3,6 +3,7 @@ package dev.gangway.coordinator.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,8 +82,11 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        log.close();
-        loop.close();
+    public void close() {
+        try (loop) {
+            log.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }
