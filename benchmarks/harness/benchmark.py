@@ -1,0 +1,172 @@
+"""One benchmark run, from starting the cluster to removing it."""
+
+import argparse
+import json
+import re
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, Optional
+
+from .cluster import Cluster
+from .faults import FaultInjector
+from .job_file import find_fields, write_job_file
+from .options import REPOSITORY, parse_options
+from .summary import format_summary
+from .tools import Tools
+from .usage import compute_usage, measure_directory_bytes, take_snapshot
+
+# A preallocated heap keeps page faults and heap growth out of the schedule and the timestamps.
+LOAD_JAVA_OPTIONS = "-Xms2g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
+LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
+RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
+RECOUNT_NICENESS = 10
+STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
+
+
+class Benchmark:
+    def __init__(self, options: argparse.Namespace, directory: Path, cleanup: ExitStack) -> None:
+        self.options = options
+        self.cleanup = cleanup
+        self.report_directory = directory / "reports"
+        self.report_directory.mkdir()
+        self.faults_file = self.report_directory / "faults.txt"
+        self.cluster = Cluster(options.checkout / "bin/gangway", directory / "cluster", options.engine_cores)
+        self.job_file = write_job_file(options, self.report_directory)
+        job_text = self.job_file.read_text(encoding="utf-8")
+        self.job_name = find_fields(job_text, "name")[0]
+        self.input_topic = find_fields(job_text, "topic")[0]
+        self.output_topics = find_fields(job_text, "output")
+
+    def run_benchmark(self) -> dict[str, Any]:
+        options = self.options
+        if options.output:
+            self.cleanup.callback(self.copy_reports)
+        self.start_job()
+        status = self.cluster.fetch_status()
+        tools = Tools(REPOSITORY / "bin/gangway", self.report_directory, status["bootstrap_servers"], options.tool_cores)
+        self.cleanup.callback(tools.stop_tools)
+        load_start_s = self.start_tools(tools)
+
+        executor = self.cleanup.enter_context(ThreadPoolExecutor(max(len(options.fault), 1)))
+        cancellation = threading.Event()
+        self.cleanup.callback(cancellation.set)
+        injector = FaultInjector(self.cluster, self.job_name, self.faults_file, load_start_s, cancellation)
+        injections = [executor.submit(injector.inject_fault, fault) for fault in options.fault]
+        usage = self.measure_usage(tools, status, load_start_s)
+        for injection in injections:
+            injection.result()
+
+        load = tools.await_report("load")
+        del load["acknowledged_blocks"]
+        latency = tools.await_report("latency")["latency"]
+        job = self.cluster.fetch_job_status(self.job_name)
+        disk_bytes = measure_directory_bytes(self.cluster.directory)
+        if options.recount == "deferred":
+            self.start_recount(tools)
+        recount = {"verdict": "NOT_CHECKED", "recount": None} if options.recount == "none" else tools.await_report("recount")
+        summary = {
+            "arguments": sys.argv[1:],
+            "rate": options.rate,
+            "seconds": options.seconds,
+            "workers": options.workers,
+            "verdict": recount["verdict"],
+            "recount": recount["recount"],
+            "load": load,
+            "latency": latency,
+            "usage": usage,
+            "disk_bytes": disk_bytes,
+            "job": job,
+        }
+        (self.report_directory / "summary.json").write_text(json.dumps(summary, indent=1))
+        return summary
+
+    def start_job(self) -> None:
+        options, cluster = self.options, self.cluster
+        print(f"starting a cluster in {cluster.directory}", file=sys.stderr)
+        self.cleanup.callback(self.stop_cluster)
+        cluster.run_command(
+            "cluster", "start", "--workers", options.workers, "--slots", options.slots, "--log-nodes", options.log_nodes,
+            "--coordinators", options.coordinators, "--base-port", options.base_port, *options.cluster_options,
+        )
+        cluster.run_command("topic", "create", self.input_topic, "--partitions", options.partitions)
+        cluster.run_command("job", "submit", self.job_file)
+        if options.topic_retention:
+            for topic in [self.input_topic, *self.output_topics]:
+                cluster.run_command("topic", "alter", topic, "--retention", options.topic_retention)
+
+    def start_tools(self, tools: Tools) -> float:
+        """Returns the time of the load's first event, in epoch seconds."""
+        options = self.options
+        ready_file = self.report_directory / "latency.ready"
+        arguments = ["--warm-up", f"{options.warm_up}s", "--faults-file", self.faults_file, "--ready-file", ready_file]
+        tools.start_tool("latency", self.create_verify_arguments(tools, "latency") + arguments, LATENCY_JAVA_OPTIONS)
+        if options.recount == "live":
+            self.start_recount(tools)
+        tools.wait_until(ready_file.exists)
+        arguments = ["load", "--topic", self.input_topic, "--rate", options.rate, "--duration", f"{options.seconds}s"]
+        arguments += ["--format", options.format]
+        arguments += ["--string-ids"] * options.string_ids + ["--string-cards"] * options.string_cards
+        tools.start_tool("load", arguments + options.load_options, LOAD_JAVA_OPTIONS)
+        match = tools.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", tools.get_output_path("load").read_text()))
+        return int(match[1]) / 1000
+
+    def start_recount(self, tools: Tools) -> None:
+        heap_option = f" -Xmx{self.options.recount_heap}" if self.options.recount_heap else ""
+        arguments = self.create_verify_arguments(tools, "recount")
+        tools.start_tool("recount", arguments, RECOUNT_JAVA_OPTIONS + heap_option, RECOUNT_NICENESS)
+
+    def create_verify_arguments(self, tools: Tools, mode: str) -> list[Any]:
+        load_report = tools.get_report_path("load")
+        return ["verify", self.job_file, "--mode", mode, "--load-report", load_report, *self.options.verify_options]
+
+    def measure_usage(self, tools: Tools, status: dict[str, Any], load_start_s: float) -> Optional[dict[str, Any]]:
+        """Measures from the end of the warm-up until just before the first fault or the end of the load."""
+        options = self.options
+        end_s = min([options.seconds] + [fault.start_s for fault in options.fault]) - 0.5
+        if end_s <= options.warm_up:
+            return None
+        roles_by_pid = {node["pid"]: node["role"] for node in status["nodes"]}
+        roles_by_pid.update({process.pid: name for name, process in tools.processes.items()})
+        tools.wait_until(lambda: time.time() >= load_start_s + options.warm_up)
+        first = take_snapshot(roles_by_pid)
+        tools.wait_until(lambda: time.time() >= load_start_s + end_s)
+        return compute_usage(first, take_snapshot(roles_by_pid), options.rate)
+
+    def stop_cluster(self) -> None:
+        if self.cluster.directory.exists():
+            self.cluster.run_command("cluster", "stop")
+
+    def copy_reports(self) -> None:
+        shutil.copytree(self.report_directory, self.options.output, dirs_exist_ok=True)
+        if (self.cluster.directory / "logs").exists():
+            shutil.copytree(self.cluster.directory / "logs", self.options.output / "logs", dirs_exist_ok=True)
+
+
+def set_stop_handler(handler: Any) -> None:
+    for signal_number in STOP_SIGNALS:
+        signal.signal(signal_number, handler)
+
+
+def main() -> int:
+    options = parse_options()
+    set_stop_handler(lambda signal_number, frame: sys.exit(128 + signal_number))
+    try:
+        with ExitStack() as cleanup:
+            directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gangway-", dir=options.data_parent))
+            try:
+                summary = Benchmark(options, Path(directory).resolve(), cleanup).run_benchmark()
+            finally:
+                # A second signal must not interrupt the cleanup.
+                set_stop_handler(signal.SIG_IGN)
+    except (OSError, RuntimeError, ValueError) as failure:
+        print(f"error: {failure}", file=sys.stderr)
+        return 1
+    print(format_summary(summary))
+    return 1 if summary["verdict"] == "MISMATCH" or summary["load"]["failed_count"] else 0

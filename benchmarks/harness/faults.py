@@ -1,0 +1,96 @@
+"""Kills or pauses nodes of the benchmark's own cluster at scheduled times."""
+
+import argparse
+import os
+import re
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Optional
+
+from .cluster import Cluster
+
+FAULT_SYNTAX = (
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill or pause. TARGET is worker, all-workers, log-leader, "
+    "coordinator-leader, or node ids separated by commas. After DURATION seconds the nodes restart or resume"
+)
+# A status command takes time, so targets are chosen ahead of the fault.
+SELECTION_LEAD_S = 2
+
+
+@dataclass(frozen=True)
+class Fault:
+    action: str
+    target: str
+    start_s: float
+    duration_s: Optional[float]
+
+
+def parse_fault(text: str) -> Fault:
+    match = re.fullmatch(r"(kill|pause):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match:
+        raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
+    return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
+
+
+@dataclass(frozen=True)
+class FaultInjector:
+    cluster: Cluster
+    job_name: str
+    faults_file: Path
+    load_start_s: float
+    cancellation: threading.Event
+
+    def inject_fault(self, fault: Fault) -> None:
+        start_s = self.load_start_s + fault.start_s
+        if not self.wait_until(start_s - SELECTION_LEAD_S):
+            return
+        nodes = self.select_nodes(fault.target)
+        label = nodes[0]["id"] if len(nodes) == 1 else fault.target
+        if not self.wait_until(start_s):
+            return
+        self.signal_nodes(nodes, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP, f"{fault.action} {label}")
+        if fault.duration_s is None or not self.wait_until(start_s + fault.duration_s):
+            return
+        if fault.action == "pause":
+            self.signal_nodes(nodes, signal.SIGCONT, f"resume {label}")
+        else:
+            self.record_event(f"restart {label}")
+            self.cluster.run_command("cluster", *(["start-node", label] if len(nodes) == 1 else ["start"]))
+
+    def select_nodes(self, target: str) -> list[dict[str, Any]]:
+        status = self.cluster.fetch_status()
+        nodes = [node for node in status["nodes"] if node["pid"]]
+        if target == "worker":
+            group = self.cluster.fetch_job_status(self.job_name)["workers"]
+            selected = [node for node in nodes if node["id"] in group][:1]
+        elif target == "all-workers":
+            selected = [node for node in nodes if node["role"] == "worker"]
+        elif target == "coordinator-leader":
+            selected = [node for node in nodes if node["role"] == "coordinator" and node["leader"]]
+        elif target == "log-leader":
+            shard_counts = Counter(shard["leader"] for shard in status["shards"])
+            selected = [max((node for node in nodes if node["role"] == "log"), key=lambda n: shard_counts[n["id"]])]
+        else:
+            selected = [node for node in nodes if node["id"] in target.split(",")]
+        if not selected:
+            raise ValueError(f"no running node matches the fault target '{target}'")
+        return selected
+
+    def signal_nodes(self, nodes: list[dict[str, Any]], signal_number: int, label: str) -> None:
+        self.record_event(label)
+        for node in nodes:
+            os.kill(node["pid"], signal_number)
+
+    def record_event(self, label: str) -> None:
+        with self.faults_file.open("a") as file:
+            file.write(f"{round(time.time() * 1000)} {label}\n")
+        print(f"second {time.time() - self.load_start_s:.1f}: {label}", file=sys.stderr)
+
+    def wait_until(self, time_s: float) -> bool:
+        """Returns False if the run was cancelled first."""
+        return not self.cancellation.wait(time_s - time.time())

@@ -1,0 +1,71 @@
+"""The command line of benchmarks/run."""
+
+import argparse
+import math
+import shlex
+from pathlib import Path
+
+from .faults import FAULT_SYNTAX, parse_fault
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+STAGE_COUNT = 4
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="benchmarks/run",
+        description="Runs the main job under load on a temporary local cluster, and verifies every row.",
+        epilog="Example: benchmarks/run --rate 1000000 --seconds 60 --fault kill:worker@30",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    load = parser.add_argument_group("load")
+    load.add_argument("--rate", type=int, default=500_000, help="events per second")
+    load.add_argument("--seconds", type=int, default=90, help="duration of the load")
+    load.add_argument("--warm-up", type=int, default=10, help="first seconds, excluded from latency and CPU")
+    load.add_argument("--partitions", type=int, default=150, help="partitions of the input topic")
+    load.add_argument("--format", choices=["avro", "json"], default="avro", help="format of the events")
+    load.add_argument("--string-ids", action="store_true", help="event ids are 36-character strings")
+    load.add_argument("--string-cards", action="store_true", help="card ids are strings")
+    load.add_argument("--fault", type=parse_fault, action="append", default=[], help=FAULT_SYNTAX)
+
+    job = parser.add_argument_group("job")
+    job.add_argument("--job", type=Path, default=REPOSITORY / "examples/card-velocity.yaml", help="job file to vary")
+    job.add_argument("--parallelism", type=int, help="tasks per stage; by default the number of workers")
+    job.add_argument("--max-parallelism", type=int, help="key groups")
+    job.add_argument("--retention", help="deduplication retention, such as 30s")
+    job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
+
+    cluster = parser.add_argument_group("cluster")
+    cluster.add_argument("--workers", type=int, default=8, help="worker processes")
+    cluster.add_argument("--slots", type=int, help="slots per worker; by default enough to lose one worker")
+    cluster.add_argument("--log-nodes", type=int, default=3, help="log node processes")
+    cluster.add_argument("--coordinators", type=int, default=3, help="coordinator processes")
+    cluster.add_argument("--base-port", type=int, default=19000, help="first of 1,000 ports")
+    cluster.add_argument("--checkout", type=Path, default=REPOSITORY, help="checkout or release of the engine")
+    cluster.add_argument("--data-parent", type=Path, help="directory in which the cluster's directory is created")
+    cluster.add_argument("--engine-cores", help="CPU list for the nodes, such as 0-15")
+
+    tools = parser.add_argument_group("tools")
+    tools.add_argument("--tool-cores", help="CPU list for the load generator and the verifier")
+    tools.add_argument(
+        "--recount", choices=["live", "deferred", "none"], default="live",
+        help="when to recount; deferred keeps its CPU out of the measurement, but needs the whole log on disk",
+    )
+    tools.add_argument("--recount-heap", help="heap of the recount, such as 32g")
+    for name, command in [("cluster", "cluster start"), ("load", "load"), ("verify", "verify")]:
+        tools.add_argument(
+            f"--{name}-options", type=shlex.split, default=[], metavar="'OPTIONS'",
+            help=f"passed to 'gangway {command}'; write --{name}-options='--name value'",
+        )
+    tools.add_argument("--output", type=Path, help="directory that receives summary.json, all reports and node logs")
+
+    options = parser.parse_args()
+    options.parallelism = options.parallelism or options.workers
+    options.slots = options.slots or math.ceil(STAGE_COUNT * options.parallelism / max(options.workers - 1, 1))
+    if options.warm_up >= options.seconds:
+        parser.error(f"--warm-up={options.warm_up} must be below --seconds={options.seconds}")
+    if any(fault.start_s >= options.seconds for fault in options.fault):
+        parser.error(f"every --fault must start before --seconds={options.seconds}")
+    if options.topic_retention and options.recount == "deferred":
+        parser.error("--topic-retention would delete records before --recount=deferred reads them")
+    return options

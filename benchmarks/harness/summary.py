@@ -1,0 +1,69 @@
+"""Formats the result of a run. The verdict and the headline figures come last."""
+
+from typing import Any
+
+GIB = 1 << 30
+
+
+def format_summary(summary: dict[str, Any]) -> str:
+    return "\n".join([*format_mismatches(summary), *format_usage(summary), *format_latency(summary), format_result(summary)])
+
+
+def format_mismatches(summary: dict[str, Any]) -> list[str]:
+    mismatches = summary["recount"]["mismatches"] if summary["recount"] else []
+    return [f"{item['kind']} in {item['topic']}: {item['count']:,}; {item['examples'][0]}" for item in mismatches]
+
+
+def format_usage(summary: dict[str, Any]) -> list[str]:
+    usage, load = summary["usage"], summary["load"]
+    lines = [
+        f"{summary['rate']:,} events/s for {summary['seconds']} s on {summary['workers']} workers; "
+        f"{load['acknowledged_count']:,} acknowledged, {load['failed_count']:,} failed",
+        f"load: schedule lag P99 {load['schedule_lag_p99_ms']} ms, max {load['schedule_lag_max_ms']} ms; "
+        f"acknowledgement P50 {load['acknowledgement_p50_ms']} ms, P99 {load['acknowledgement_p99_ms']} ms",
+    ]
+    if usage:
+        lines.append(f"{'role':<24}{'cores':>8}{'us/event':>10}{'RSS GiB':>9}{'written B/event':>17}")
+        lines += [
+            f"{role + ' x' + str(total['processes']):<24}{total['cores']:>8.2f}{total['cpu_us_per_event']:>10.2f}"
+            f"{total['rss_bytes'] / GIB:>9.1f}{total['written_bytes_per_event']:>17.0f}"
+            for role, total in usage["roles"].items()
+        ]
+        lines.append(
+            f"host over {usage['seconds']:.0f} s: {usage['host_busy_cores']:.1f} busy cores, "
+            f"{usage['steal_cores']:.1f} steal; disk at the end {summary['disk_bytes'] / GIB:.1f} GiB"
+        )
+    return lines
+
+
+def format_latency(summary: dict[str, Any]) -> list[str]:
+    def format_row(label: str, latency: dict[str, int]) -> str:
+        return f"{label:<24}" + "".join(f"{latency[key]:>8}" for key in ["p50_ms", "p99_ms", "p999_ms", "max_ms"])
+
+    lines = [f"{'latency (ms)':<24}" + "".join(f"{title:>8}" for title in ["P50", "P99", "P99.9", "max", "stall"])]
+    for topic in summary["latency"]["topics"]:
+        lines.append(format_row(topic["topic"], topic["latency"]) + f"{topic['stall_ms']:>8}")
+        if topic["from_event_time"]:
+            lines.append(format_row("  from event time", topic["from_event_time"]))
+    lines += [
+        f"{fault['label']}: stall {fault['stall_ms']} ms, catch-up {fault['catch_up_ms']} ms"
+        for fault in summary["latency"]["faults"]
+    ]
+    return lines + [f"longest GC pause of the latency consumer: {summary['latency']['max_gc_pause_ms']} ms"]
+
+
+def format_result(summary: dict[str, Any]) -> str:
+    topics, faults = summary["latency"]["topics"], summary["latency"]["faults"]
+    fields = {
+        "verdict": summary["verdict"],
+        "rate": summary["rate"],
+        "p99_ms": max(topic["latency"]["p99_ms"] for topic in topics),
+        "late_percent": f"{100 * summary['recount']['late_share']:.4f}" if summary["recount"] else "unknown",
+        "stall_ms": max(topic["stall_ms"] for topic in topics),
+        "catch_up_ms": max((fault["catch_up_ms"] for fault in faults), default=0),
+        "restarts": summary["job"]["attempt"] - 1,
+        "state": summary["job"]["state"],
+    }
+    if summary["usage"]:
+        fields["worker_us_per_event"] = f"{summary['usage']['roles']['worker']['cpu_us_per_event']:.2f}"
+    return " ".join(f"{name}={value}" for name, value in fields.items())
