@@ -1,9 +1,14 @@
 package dev.gangway.verifier.kafka;
 
 import dev.gangway.verifier.job.Durations;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Properties;
 import picocli.CommandLine.Option;
 
 /** The connection options of both commands. */
@@ -29,6 +34,18 @@ public final class ClientOptions {
             description = "A Kafka client property, such as linger.ms=2 or security.protocol=SSL.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
+    private final Properties fileProperties = new Properties();
+
+    @Option(
+            names = "--client-config",
+            paramLabel = "FILE",
+            description = "Kafka client properties, such as admin.properties from 'gangway tls create'.")
+    void readPropertiesFile(Path file) throws IOException {
+        try (Reader reader = Files.newBufferedReader(file)) {
+            fileProperties.load(reader);
+        }
+    }
+
     /** Returns the common properties, then {@code roleProperties}, then the user's; later entries win. */
     public Map<String, Object> createProperties(Map<String, Object> roleProperties) {
         Map<String, Object> properties = new HashMap<>();
@@ -45,6 +62,7 @@ public final class ClientOptions {
         properties.put("enable.metrics.push", false);
         properties.put("metric.reporters", "");
         properties.putAll(roleProperties);
+        fileProperties.forEach((name, value) -> properties.put(name.toString(), value));
         properties.putAll(overrides);
         return properties;
     }
