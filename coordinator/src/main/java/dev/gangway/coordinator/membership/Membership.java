@@ -1,0 +1,279 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.control.CoordinatorClient;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Address;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The nodes that this leader can reach.
+ *
+ * <p>A node is <em>alive</em>, <em>awaited</em> or lost. An awaited node probably works but has no session: the metadata
+ * says that it was in use when this term began, or it closed its connection because this process was paused. Nothing is
+ * decided against an awaited node until its grace period ends, so a coordinator failover restarts no group.
+ */
+public final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final long GRACE_MS = 2_500;
+    private static final long MAX_INITIAL_GRACE_MS = 30_000;
+    private static final long SESSION_TIMEOUT_MS = 20_000;
+    private static final long TRANSFER_TIMEOUT_MS = 1_000;
+    private static final long DISCONNECTING_PAUSE_MS = 400;
+
+    /** Receives the events of all sessions. */
+    public interface Listener {
+        /** A node has opened a session. It may have had another one. */
+        void onRegistration(Session session);
+
+        void onMessage(Session session, NodeMessage message);
+
+        /** The nodes were alive or awaited, and are now neither. */
+        void onLoss(List<String> nodeIds, String cause);
+
+        /** This leader hears too few nodes. Returns whether it has asked another coordinator to lead. */
+        boolean onIsolation();
+    }
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Listener listener;
+    private final FailureDetector detector;
+    private final Exclusions exclusions;
+    private final Map<String, Session> sessions = new TreeMap<>();
+    private final Map<String, WorkerSession> workers = new TreeMap<>();
+    private final Map<String, LogSession> logNodes = new TreeMap<>();
+    private final Set<String> awaitedNodeIds = new TreeSet<>();
+    private long graceEndMs = GRACE_MS;
+    private long transferDeadlineMs;
+    private long lastWorkerJoinMs;
+    private long lastMessageMs;
+
+    public Membership(LeaderClock clock, MetadataStore store, Listener listener) {
+        this.clock = clock;
+        this.store = store;
+        this.listener = listener;
+        detector = new FailureDetector(clock);
+        exclusions = new Exclusions(clock);
+        Metadata metadata = store.getCommitted();
+        awaitedNodeIds.addAll(metadata.countUsedSlots().keySet());
+        metadata.getLogNodes().stream()
+                .filter(node -> node.info().alive())
+                .forEach(node -> awaitedNodeIds.add(node.id()));
+        clock.repeat(LeaderClock.TICK_MS, this::detectFailures);
+        clock.repeat(CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / 2, this::sendHeartbeats);
+    }
+
+    public Exclusions getExclusions() {
+        return exclusions;
+    }
+
+    /** Includes silent sessions. */
+    public Collection<WorkerSession> getWorkers() {
+        return Collections.unmodifiableCollection(workers.values());
+    }
+
+    /** Includes silent sessions. */
+    public Collection<LogSession> getLogNodes() {
+        return Collections.unmodifiableCollection(logNodes.values());
+    }
+
+    public @Nullable WorkerSession findLiveWorker(String nodeId) {
+        WorkerSession session = workers.get(nodeId);
+        return session != null && session.isAlive() ? session : null;
+    }
+
+    public @Nullable LogSession findLiveLogNode(String nodeId) {
+        LogSession session = logNodes.get(nodeId);
+        return session != null && session.isAlive() ? session : null;
+    }
+
+    public boolean isAwaited(String nodeId) {
+        return awaitedNodeIds.contains(nodeId);
+    }
+
+    public boolean isAwaitingWorkers() {
+        return awaitedNodeIds.stream().anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) == null);
+    }
+
+    /** Whether nodes may be missing only because they have not yet found this leader. */
+    public boolean isIncomplete() {
+        return !awaitedNodeIds.isEmpty()
+                || (clock.getTimeMs() < GRACE_MS && workers.size() < store.getProposed().getWorkers().size());
+    }
+
+    /** How long ago a worker last registered or returned from silence. */
+    public long getTimeSinceWorkerJoinMs() {
+        return clock.getTimeMs() - lastWorkerJoinMs;
+    }
+
+    /** The current silence timeout, which grows on overloaded hosts. */
+    public long getTimeoutMs() {
+        return detector.getTimeoutMs();
+    }
+
+    /** Ends the grace period of one node, because another node has seen it fail. */
+    public void stopAwaiting(String nodeId, String cause) {
+        if (awaitedNodeIds.remove(nodeId)) {
+            listener.onLoss(List.of(nodeId), cause);
+        }
+    }
+
+    public void register(NodeConnection connection, NodeMessage registration) {
+        long nowMs = clock.getTimeMs();
+        Session session = registration instanceof NodeMessage.RegisterWorker worker
+                ? new WorkerSession(connection, worker, nowMs)
+                : new LogSession(connection, (NodeMessage.RegisterLogNode) registration, nowMs);
+        String refusal = findRefusal(session);
+        if (refusal != null) {
+            LOG.warn("Refusing node {}: {}", session.getNodeId(), refusal);
+            connection.closeLater();
+            return;
+        }
+        Session previous = sessions.get(session.getNodeId());
+        if (previous != null) {
+            removeSession(previous);
+        }
+        addSession(session);
+        if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
+            graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
+        }
+        listener.onRegistration(session);
+    }
+
+    /** Ends the term: sends every node to the next leader. */
+    public void redirectAll(@Nullable Address leaderAddress) {
+        sessions.values().forEach(session -> session.getConnection().redirect(leaderAddress));
+    }
+
+    private @Nullable String findRefusal(Session session) {
+        Metadata metadata = store.getProposed();
+        Session previous = sessions.get(session.getNodeId());
+        if (previous != null && previous.isAlive() && previous.getIncarnation() != session.getIncarnation()) {
+            return "another live process has this id";
+        }
+        if (session instanceof LogSession logSession) {
+            String clusterId = logSession.getRegistration().clusterId();
+            if (clusterId != null && !clusterId.equals(metadata.getClusterId())) {
+                return "its data directory has clusterId=" + clusterId + ", not " + metadata.getClusterId();
+            }
+            return metadata.findWorker(session.getNodeId()) != null ? "a worker has this id" : null;
+        }
+        return metadata.findLogNode(session.getNodeId()) != null ? "a log node has this id" : null;
+    }
+
+    private void addSession(Session session) {
+        sessions.put(session.getNodeId(), session);
+        if (session instanceof WorkerSession worker) {
+            workers.put(worker.getNodeId(), worker);
+            lastWorkerJoinMs = clock.getTimeMs();
+        } else {
+            logNodes.put(session.getNodeId(), (LogSession) session);
+        }
+        session.getConnection().accept(new NodeConnection.Handler() {
+            @Override
+            public void onMessage(NodeMessage message) {
+                handleMessage(session, message);
+            }
+
+            @Override
+            public void onClose() {
+                handleClose(session);
+            }
+        });
+    }
+
+    private void removeSession(Session session) {
+        session.getConnection().close();
+        sessions.remove(session.getNodeId());
+        workers.remove(session.getNodeId());
+        logNodes.remove(session.getNodeId());
+    }
+
+    private void handleMessage(Session session, NodeMessage message) {
+        Liveness liveness = session.getLiveness();
+        detector.recordMessage(liveness);
+        lastMessageMs = liveness.lastHeardMs;
+        if (!liveness.alive) {
+            LOG.info("Node {} is alive again", session.getNodeId());
+            liveness.alive = true;
+            if (session instanceof WorkerSession) {
+                lastWorkerJoinMs = liveness.lastHeardMs;
+            }
+        }
+        if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
+            session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
+        } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
+            session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
+            log.recordHeartbeat(heartbeat);
+        }
+        listener.onMessage(session, message);
+    }
+
+    private void handleClose(Session session) {
+        removeSession(session);
+        if (!session.isAlive()) {
+            return;
+        }
+        if (clock.getRecentPauseMs(GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS) {
+            awaitedNodeIds.add(session.getNodeId());
+            graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
+        } else {
+            listener.onLoss(List.of(session.getNodeId()), "closed its connection");
+        }
+    }
+
+    private void detectFailures() {
+        long nowMs = clock.getTimeMs();
+        List<Session> silent = detector.findSilentSessions(sessions.values());
+        List<String> overdue = nowMs >= graceEndMs ? List.copyOf(awaitedNodeIds) : List.of();
+        if (nowMs < transferDeadlineMs) {
+            return;
+        }
+        if (isIsolated(silent.size(), overdue.size(), nowMs) && listener.onIsolation()) {
+            transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
+            return;
+        }
+        if (!silent.isEmpty()) {
+            silent.forEach(session -> session.getLiveness().alive = false);
+            listener.onLoss(
+                    silent.stream().map(Session::getNodeId).toList(), "was silent for at least " + getTimeoutMs() + " ms");
+        }
+        if (!overdue.isEmpty()) {
+            awaitedNodeIds.clear();
+            listener.onLoss(overdue, "did not register with the active coordinator");
+        }
+        sessions.values().stream()
+                .filter(session -> nowMs - session.getLiveness().lastHeardMs > SESSION_TIMEOUT_MS && !session.isAlive())
+                .toList()
+                .forEach(this::removeSession);
+    }
+
+    /** Whether more than half of the nodes would be lost at once, or no node has been heard for a while. */
+    private boolean isIsolated(int silentCount, int overdueCount, long nowMs) {
+        if (silentCount + overdueCount == 0) {
+            return nowMs - lastMessageMs > GRACE_MS && !store.getProposed().getLogNodes().isEmpty();
+        }
+        long heardCount = sessions.values().stream().filter(Session::isAlive).count() - silentCount;
+        return heardCount < silentCount + overdueCount;
+    }
+
+    private void sendHeartbeats() {
+        List<Session> idle = sessions.values().stream()
+                .filter(session -> !session.resetSentFlag())
+                .toList();
+        Session.broadcast(idle, new CoordinatorMessage.Heartbeat(clock.getWallClockMs()));
+    }
+}

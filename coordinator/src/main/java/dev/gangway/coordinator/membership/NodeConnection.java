@@ -1,0 +1,108 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One accepted connection of a worker or log node. It decodes and validates messages for the current {@link Handler}. */
+public final class NodeConnection implements Connection.Listener {
+    private static final long REGISTRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long CLOSE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_PENDING_BYTES = 64 << 20;
+
+    /** Receives the messages that follow the registration. */
+    interface Handler {
+        void onMessage(NodeMessage message);
+
+        void onClose();
+    }
+
+    private final Environment environment;
+    private final Connection connection;
+    private final BiConsumer<NodeConnection, NodeMessage> registrar;
+    private final EventLoop.Timer registrationTimer;
+    private @Nullable Handler handler;
+    private boolean ended;
+
+    /** {@code registrar} gets the first message, and must accept, redirect or close the connection. */
+    public NodeConnection(
+            Environment environment, Connection connection, BiConsumer<NodeConnection, NodeMessage> registrar) {
+        this.environment = environment;
+        this.connection = connection;
+        this.registrar = registrar;
+        registrationTimer = environment.loop().schedule(REGISTRATION_TIMEOUT_NS, connection::close);
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+        if (ended) {
+            return;
+        }
+        if (handler == null && !connection.hasRole(Role.NODE)) {
+            throw new MalformedFrameException("the peer's certificate lacks role=" + Role.NODE);
+        }
+        NodeMessage message = NodeMessage.CODEC.decode(frame);
+        NodeMessageValidator.validateMessage(message, handler == null);
+        if (handler == null) {
+            registrationTimer.cancel();
+            registrar.accept(this, message);
+        } else {
+            handler.onMessage(message);
+        }
+    }
+
+    @Override
+    public void onClose() {
+        registrationTimer.cancel();
+        if (!ended) {
+            ended = true;
+            if (handler != null) {
+                handler.onClose();
+            }
+        }
+    }
+
+    /** Sends the node to the leader. The node closes the connection; a close here could overtake the message. */
+    public void redirect(@Nullable Address leaderAddress) {
+        send(encode(new CoordinatorMessage.NotLeader(leaderAddress)));
+        closeLater();
+    }
+
+    /** Ignores all further messages. The delay limits the rate at which a refused node tries again. */
+    void closeLater() {
+        ended = true;
+        environment.loop().schedule(CLOSE_DELAY_NS, connection::close);
+    }
+
+    void accept(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    /** The handler is not told. */
+    void close() {
+        ended = true;
+        connection.close();
+    }
+
+    ByteBuf encode(CoordinatorMessage message) {
+        return CoordinatorMessage.CODEC.encode(environment.network().getAllocator(), message);
+    }
+
+    /** Takes ownership of {@code frame}. A node that does not read loses its connection. */
+    void send(ByteBuf frame) {
+        connection.send(frame);
+        if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
+            connection.close();
+            environment.loop().execute(this::onClose);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.MalformedFrameException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses messages that decode but lack a value, so that they close one connection instead of the process. */
+final class NodeMessageValidator {
+    private static final int MAX_NAME_LENGTH = 255;
+    private static final int MAX_SLOT_COUNT = 1 << 16;
+
+    private NodeMessageValidator() {}
+
+    static void validateMessage(NodeMessage message, boolean first) {
+        boolean registration =
+                message instanceof NodeMessage.RegisterWorker || message instanceof NodeMessage.RegisterLogNode;
+        if (registration != first) {
+            throw new MalformedFrameException("a session has exactly one registration, as its first message");
+        }
+        if (!isComplete(message)) {
+            throw new MalformedFrameException(message.getClass().getSimpleName() + " has a missing or invalid value");
+        }
+    }
+
+    private static boolean isComplete(NodeMessage message) {
+        if (message instanceof NodeMessage.EpochPrepared report) {
+            return matchAll(report.checkpoints(), checkpoint -> checkpoint.state() != null)
+                    && hasNoNull(report.emitPositions());
+        } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
+            return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
+        } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {
+            return matchAll(heartbeat.shards(), report -> report.state() != null)
+                    && hasNoNull(heartbeat.unreachablePeers());
+        } else if (message instanceof NodeMessage.RegisterWorker worker) {
+            return isName(worker.nodeId())
+                    && isName(worker.host())
+                    && worker.slotCount() >= 0
+                    && worker.slotCount() <= MAX_SLOT_COUNT
+                    && matchAll(worker.loopAddresses(), NodeMessageValidator::isAddress)
+                    && !worker.loopAddresses().isEmpty()
+                    && hasNoNull(worker.attempts());
+        } else if (message instanceof NodeMessage.RegisterLogNode node) {
+            return isName(node.nodeId())
+                    && isName(node.host())
+                    && isAddress(node.address())
+                    && isAddress(node.kafkaAddress());
+        } else if (message instanceof NodeMessage.AttemptFailed failure) {
+            return failure.reason() != null;
+        } else if (message instanceof NodeMessage.CreateTopic request) {
+            return request.name() != null;
+        } else if (message instanceof NodeMessage.DeleteTopic request) {
+            return request.name() != null;
+        } else if (message instanceof NodeMessage.CommitOffsets request) {
+            return request.consumerGroup() != null && hasNoNull(request.offsets());
+        } else if (message instanceof NodeMessage.FetchOffsets request) {
+            return request.consumerGroup() != null;
+        }
+        return true;
+    }
+
+    private static boolean isValidProgress(NodeMessage.MemberProgress progress) {
+        return hasNoNull(progress.waitingFor())
+                && (progress.metrics() == null || progress.metrics().rowCountByStageId() != null);
+    }
+
+    private static boolean isName(@Nullable String name) {
+        return name != null && !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+    }
+
+    private static boolean isAddress(@Nullable Address address) {
+        return address != null && isName(address.host());
+    }
+
+    private static boolean hasNoNull(@Nullable List<?> values) {
+        return matchAll(values, value -> true);
+    }
+
+    private static <T> boolean matchAll(@Nullable List<T> values, Predicate<T> condition) {
+        if (values == null) {
+            return false;
+        }
+        for (T value : values) {
+            if (value == null || !condition.test(value)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.WorkerRecord;
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps the replicated list of nodes in line with the sessions. */
+public final class NodeRegistry {
+    private static final long SWEEP_INTERVAL_MS = 1_000;
+    private static final long DEAD_WORKER_RETENTION_MS = TimeUnit.HOURS.toMillis(24);
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final Map<String, Long> deadSinceMs = new HashMap<>();
+
+    public NodeRegistry(LeaderClock clock, MetadataStore store, Membership membership) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        clock.repeat(SWEEP_INTERVAL_MS, this::forgetDeadNodes);
+    }
+
+    public void recordRegistration(Session session) {
+        Metadata metadata = store.getProposed();
+        String nodeId = session.getNodeId();
+        if (session instanceof WorkerSession worker) {
+            WorkerRecord previous = metadata.findWorker(nodeId);
+            WorkerRecord current = new WorkerRecord(
+                    nodeId,
+                    worker.getHost(),
+                    worker.getRegistration().slotCount(),
+                    previous == null ? NodeMode.ACTIVE : previous.mode());
+            if (!current.equals(previous)) {
+                store.propose(List.of(new Change.PutWorker(current)));
+            }
+        } else if (session instanceof LogSession logSession) {
+            NodeMessage.RegisterLogNode node = logSession.getRegistration();
+            LogNodeRecord previous = metadata.findLogNode(nodeId);
+            int brokerId = previous == null ? metadata.getNextBrokerId() : previous.info().brokerId();
+            LogNodeRecord current = new LogNodeRecord(
+                    new LogNodeInfo(nodeId, brokerId, node.address(), node.kafkaAddress(), true),
+                    node.host(),
+                    node.incarnation(),
+                    previous == null ? NodeMode.ACTIVE : previous.mode());
+            if (!current.equals(previous)) {
+                store.propose(List.of(new Change.PutLogNode(current)));
+            }
+        }
+    }
+
+    /** Forgets removed nodes that have stopped and hold nothing, and workers that have been dead for a day. */
+    private void forgetDeadNodes() {
+        if (membership.isIncomplete()) {
+            return;
+        }
+        Metadata metadata = store.getProposed();
+        long nowMs = clock.getTimeMs();
+        List<Change> changes = new ArrayList<>();
+        Set<String> connectedIds = new HashSet<>();
+        membership.getWorkers().forEach(session -> connectedIds.add(session.getNodeId()));
+        membership.getLogNodes().forEach(session -> connectedIds.add(session.getNodeId()));
+        deadSinceMs.keySet().removeIf(id -> connectedIds.contains(id) || metadata.findWorker(id) == null);
+        for (WorkerRecord worker : metadata.getWorkers()) {
+            if (!connectedIds.contains(worker.id())) {
+                long deadMs = nowMs - deadSinceMs.computeIfAbsent(worker.id(), id -> nowMs);
+                if (worker.mode() == NodeMode.REMOVED || deadMs > DEAD_WORKER_RETENTION_MS) {
+                    changes.add(new Change.DeleteNode(worker.id()));
+                }
+            }
+        }
+        for (LogNodeRecord node : metadata.getLogNodes()) {
+            if (node.mode() == NodeMode.REMOVED
+                    && !connectedIds.contains(node.id())
+                    && metadata.getShards().stream().noneMatch(shard -> shard.replicas().contains(node.id()))) {
+                changes.add(new Change.DeleteNode(node.id()));
+            }
+        }
+        store.propose(changes);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorSession;
+import io.netty.buffer.ByteBuf;
+import java.util.Collection;
+
+/** The session of one node process with this leader. A silent session stays open for a while, but is not alive. */
+public abstract sealed class Session permits WorkerSession, LogSession {
+    private final NodeConnection connection;
+    private final String nodeId;
+    private final long incarnation;
+    private final String host;
+    private final Liveness liveness;
+    private boolean sentSinceCheck;
+    private long clockOffsetMs;
+
+    Session(NodeConnection connection, String nodeId, long incarnation, String host, long nowMs) {
+        this.connection = connection;
+        this.nodeId = nodeId;
+        this.incarnation = incarnation;
+        this.host = host;
+        liveness = new Liveness(nowMs);
+    }
+
+    /** Encodes {@code message} once for all {@code sessions}. */
+    public static void broadcast(Collection<? extends Session> sessions, CoordinatorMessage message) {
+        if (sessions.isEmpty()) {
+            return;
+        }
+        Session first = sessions.iterator().next();
+        ByteBuf frame = first.connection.encode(message);
+        for (Session session : sessions) {
+            session.sendFrame(frame.retainedDuplicate());
+        }
+        frame.release();
+    }
+
+    public final void send(CoordinatorMessage message) {
+        sendFrame(connection.encode(message));
+    }
+
+    public final String getNodeId() {
+        return nodeId;
+    }
+
+    public final long getIncarnation() {
+        return incarnation;
+    }
+
+    public final String getHost() {
+        return host;
+    }
+
+    public final boolean isAlive() {
+        return liveness.alive;
+    }
+
+    /** The node's wall clock minus this coordinator's, at its last heartbeat. */
+    public final long getClockOffsetMs() {
+        return clockOffsetMs;
+    }
+
+    /** Whether the node must send a heartbeat every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}. */
+    abstract boolean isBusy();
+
+    final NodeConnection getConnection() {
+        return connection;
+    }
+
+    final Liveness getLiveness() {
+        return liveness;
+    }
+
+    final void setClockOffsetMs(long offsetMs) {
+        clockOffsetMs = offsetMs;
+    }
+
+    /** Returns whether anything was sent since the last call. */
+    final boolean resetSentFlag() {
+        boolean sent = sentSinceCheck;
+        sentSinceCheck = false;
+        return sent;
+    }
+
+    private void sendFrame(ByteBuf frame) {
+        sentSinceCheck = true;
+        connection.send(frame);
+    }
+}

@@ -1,0 +1,155 @@
+package dev.gangway.coordinator.metadata;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of the {@link Metadata}. The leader decides; a change only records the decision. The simple name of each
+ * type and its component names are part of the stored format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Change {
+    void applyTo(Metadata metadata);
+
+    record InitializeCluster(String clusterId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.initializeCluster(clusterId);
+        }
+    }
+
+    record PutWorker(WorkerRecord worker) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putWorker(worker);
+        }
+    }
+
+    record PutLogNode(LogNodeRecord node) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putLogNode(node);
+        }
+    }
+
+    record DeleteNode(String nodeId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.deleteNode(nodeId);
+        }
+    }
+
+    record PutShard(ShardInfo shard) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putShard(shard);
+        }
+    }
+
+    record PutTopic(Topic topic) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putTopic(topic);
+        }
+    }
+
+    /** Also deletes the topic's consumer offsets, and the shards that no other topic uses. */
+    record DeleteTopic(int topicId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.deleteTopic(topicId);
+        }
+    }
+
+    /** Creates a job or replaces its definition. */
+    record DefineJob(long jobId, JobDefinition definition, long timeMs) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job job = metadata.findJob(jobId);
+            metadata.putJob(job == null ? Job.create(jobId, definition, timeMs) : job.redefine(definition));
+        }
+    }
+
+    record DeleteJob(long jobId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.deleteJob(jobId);
+        }
+    }
+
+    /**
+     * Ends the job's attempt at its committed epoch and begins the next.
+     *
+     * @param group present exactly if {@code state} is RECOVERING
+     * @param restart the entry for the job's history, if any
+     */
+    record BeginAttempt(
+            long jobId,
+            JobState state,
+            String reason,
+            @Nullable TaskGroup group,
+            JobStatus.@Nullable Restart restart)
+            implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).beginAttempt(metadata.allocateAttempt(), this));
+        }
+    }
+
+    /**
+     * Commits an epoch and all earlier ones of its attempt.
+     *
+     * @param checkpoints only the renewed ones
+     */
+    record CommitEpoch(
+            long jobId,
+            long attempt,
+            long epoch,
+            long watermark,
+            List<SourceCheckpoint> checkpoints,
+            List<EmitPosition> emitPositions,
+            long timeMs)
+            implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).commitEpoch(this));
+        }
+    }
+
+    /** Records that consumers see every row up to {@code watermark}. */
+    record PublishWatermark(long jobId, long watermark) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).publishWatermark(watermark));
+        }
+    }
+
+    /** Replaces the offsets of the partitions that {@code update} lists. */
+    record CommitOffsets(ConsumerGroup update) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.commitOffsets(update);
+        }
+    }
+
+    record DeleteConsumerGroup(String name) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.deleteConsumerGroup(name);
+        }
+    }
+
+    /** Makes a retry of the administrative request a no-op. */
+    record RecordRequest(String requestId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.recordRequest(requestId);
+        }
+    }
+}

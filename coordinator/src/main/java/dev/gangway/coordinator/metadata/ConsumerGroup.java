@@ -1,0 +1,25 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.control.ConsumerOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The committed offsets of one consumer group, ordered by topic id and partition. */
+public record ConsumerGroup(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
+    ConsumerGroup merge(ConsumerGroup update) {
+        Set<ConsumerOffset> merged = new TreeSet<>(
+                Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition));
+        merged.addAll(update.offsets);
+        merged.addAll(offsets);
+        return new ConsumerGroup(name, update.commitTimeMs, List.copyOf(merged));
+    }
+
+    ConsumerGroup removeTopic(int topicId) {
+        return new ConsumerGroup(
+                name,
+                commitTimeMs,
+                offsets.stream().filter(offset -> offset.topicId() != topicId).toList());
+    }
+}

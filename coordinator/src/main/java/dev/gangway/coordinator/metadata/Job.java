@@ -1,0 +1,189 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one job.
+ *
+ * <p>Every change of state but RECOVERING to RUNNING, which the first commit makes, begins a new attempt:
+ *
+ * <ul>
+ *   <li>RECOVERING, RUNNING, WAITING_FOR_SLOTS to any state but RUNNING
+ *   <li>SUSPENDED, FAILED to RECOVERING, SUSPENDED, FINISHED or CANCELED
+ *   <li>FINISHED and CANCELED are final
+ * </ul>
+ *
+ * @param id increases in submission order
+ */
+public record Job(
+        long id, long submittedAtMs, JobDefinition definition, Attempt attempt, Progress progress, History history) {
+    private static final int MAX_RECENT_RESTARTS = 10;
+
+    /**
+     * The current attempt. Only that of a job that holds slots has tasks.
+     *
+     * @param group the tasks; while the job waits for slots, those of the last attempt that had tasks
+     * @param groupAttempt the attempt that {@code group} belongs to
+     */
+    public record Attempt(
+            long number,
+            long baseEpoch,
+            JobState state,
+            String reason,
+            @Nullable TaskGroup group,
+            long groupAttempt) {}
+
+    /**
+     * The last commit.
+     *
+     * @param visibleWatermark consumers see every row up to it
+     */
+    public record Progress(CommittedEpoch committed, long commitTimeMs, long visibleWatermark) {}
+
+    /**
+     * What the job has been through.
+     *
+     * @param groupCount the attempts that had tasks
+     */
+    public record History(long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts) {}
+
+    static Job create(long id, JobDefinition definition, long timeMs) {
+        return new Job(
+                id,
+                timeMs,
+                definition,
+                new Attempt(0, 0, JobState.WAITING_FOR_SLOTS, "", null, 0),
+                new Progress(new CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()), timeMs, Watermarks.MIN),
+                new History(0, 0, List.of()));
+    }
+
+    public JobSpec spec() {
+        return definition.spec();
+    }
+
+    public JobState state() {
+        return attempt.state();
+    }
+
+    public CommittedEpoch committed() {
+        return progress.committed();
+    }
+
+    /** Whether the job runs or waits to run. */
+    public boolean needsSlots() {
+        return state().holdsSlots() || state() == JobState.WAITING_FOR_SLOTS;
+    }
+
+    /** The tasks that hold slots now. */
+    public @Nullable TaskGroup findActiveGroup() {
+        return state().holdsSlots() ? attempt.group() : null;
+    }
+
+    /** Every row up to this watermark is committed. */
+    public long findEmittedWatermark() {
+        long watermark = committed().watermark();
+        for (EmitPosition position : committed().emitPositions()) {
+            watermark = Math.min(watermark, position.emittedThrough());
+        }
+        return watermark;
+    }
+
+    public JobCommit toCommit() {
+        return new JobCommit(id, attempt.number(), attempt.baseEpoch(), committed().epoch());
+    }
+
+    Job redefine(JobDefinition newDefinition) {
+        CommittedEpoch old = committed();
+        List<EmitPosition> positions = old.emitPositions().stream()
+                .filter(position -> newDefinition.findStage(position.stageId()) != null)
+                .toList();
+        CommittedEpoch kept = new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
+        Progress newProgress = new Progress(kept, progress.commitTimeMs(), progress.visibleWatermark());
+        return new Job(id, submittedAtMs, newDefinition, attempt, newProgress, history);
+    }
+
+    Job beginAttempt(long number, Change.BeginAttempt change) {
+        if (state().hasEnded()
+                || change.state() == JobState.RUNNING
+                || (change.state() == JobState.RECOVERING) != (change.group() != null)) {
+            throw new IllegalStateException("jobId=" + id + " cannot change from " + state() + " to " + change.state());
+        }
+        boolean keepsGroup = change.state() == JobState.WAITING_FOR_SLOTS;
+        Attempt next = new Attempt(
+                number,
+                committed().epoch(),
+                change.state(),
+                change.reason(),
+                keepsGroup ? attempt.group() : change.group(),
+                keepsGroup ? attempt.groupAttempt() : number);
+        List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
+        if (change.restart() != null) {
+            restarts.add(change.restart());
+        }
+        History newHistory = new History(
+                history.groupCount() + (change.group() == null ? 0 : 1),
+                history.restartCount() + (change.restart() == null ? 0 : 1),
+                List.copyOf(restarts.subList(Math.max(0, restarts.size() - MAX_RECENT_RESTARTS), restarts.size())));
+        return new Job(id, submittedAtMs, definition, next, progress, newHistory);
+    }
+
+    /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
+    Job commitEpoch(Change.CommitEpoch change) {
+        if (change.attempt() != attempt.number()
+                || !state().holdsSlots()
+                || change.epoch() <= committed().epoch()) {
+            return this;
+        }
+        CommittedEpoch next = new CommittedEpoch(
+                change.attempt(),
+                change.epoch(),
+                change.watermark(),
+                mergeCheckpoints(change.checkpoints()),
+                change.emitPositions());
+        Progress newProgress = new Progress(next, change.timeMs(), progress.visibleWatermark());
+        if (state() == JobState.RUNNING) {
+            return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
+        }
+        Attempt running = new Attempt(
+                attempt.number(), attempt.baseEpoch(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
+        return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()));
+    }
+
+    Job publishWatermark(long watermark) {
+        Progress newProgress =
+                new Progress(committed(), progress.commitTimeMs(), Math.max(watermark, progress.visibleWatermark()));
+        return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
+    }
+
+    private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {
+        if (renewed.isEmpty()) {
+            return committed().checkpoints();
+        }
+        SourceCheckpoint[] byPartition =
+                committed().checkpoints().toArray(new SourceCheckpoint[definition.inputPartitionCount()]);
+        for (SourceCheckpoint checkpoint : renewed) {
+            byPartition[checkpoint.partition()] = checkpoint;
+        }
+        return List.of(byPartition);
+    }
+
+    private History recordStall(long commitTimeMs) {
+        long stallMs = Math.max(0, commitTimeMs - progress.commitTimeMs());
+        List<JobStatus.Restart> restarts = history.recentRestarts().stream()
+                .map(restart -> restart.stallMs() != null
+                        ? restart
+                        : new JobStatus.Restart(restart.timeMs(), restart.node(), restart.cause(), stallMs))
+                .toList();
+        return new History(history.groupCount(), history.restartCount(), restarts);
+    }
+}

@@ -1,0 +1,298 @@
+package dev.gangway.coordinator.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of the cluster. It changes only through {@link Change}s, deterministically. All values are
+ * immutable, and every collection iterates in key order.
+ */
+public final class Metadata {
+    private static final int MAX_REQUEST_IDS = 1024;
+
+    private final Map<String, WorkerRecord> workers = new TreeMap<>();
+    private final Map<String, LogNodeRecord> logNodes = new TreeMap<>();
+    private final Map<Integer, ShardInfo> shards = new TreeMap<>();
+    private final Map<Integer, Topic> topics = new TreeMap<>();
+    private final Map<Long, Job> jobs = new TreeMap<>();
+    private final Map<String, ConsumerGroup> consumerGroups = new TreeMap<>();
+    private final Set<String> requestIds = new LinkedHashSet<>();
+    private @Nullable String clusterId;
+    private long lastCommandId;
+    private long topologyVersion;
+    private long lastAttempt;
+    private long lastJobId;
+    private int lastTopicId;
+    private int lastShardId;
+    private int lastBrokerId;
+
+    Metadata() {}
+
+    Metadata(Snapshot snapshot) {
+        snapshot.workers().forEach(this::putWorker);
+        snapshot.logNodes().forEach(this::putLogNode);
+        snapshot.shards().forEach(this::putShard);
+        snapshot.topics().forEach(this::putTopic);
+        snapshot.jobs().forEach(this::putJob);
+        snapshot.consumerGroups().forEach(group -> consumerGroups.put(group.name(), group));
+        requestIds.addAll(snapshot.requestIds());
+        clusterId = snapshot.clusterId();
+        lastCommandId = snapshot.lastCommandId();
+        topologyVersion = snapshot.topologyVersion();
+        lastAttempt = snapshot.lastAttempt();
+        lastJobId = snapshot.lastJobId();
+        lastTopicId = snapshot.lastTopicId();
+        lastShardId = snapshot.lastShardId();
+        lastBrokerId = snapshot.lastBrokerId();
+    }
+
+    Snapshot toSnapshot() {
+        return new Snapshot(
+                clusterId,
+                lastCommandId,
+                topologyVersion,
+                lastAttempt,
+                lastJobId,
+                lastTopicId,
+                lastShardId,
+                lastBrokerId,
+                List.copyOf(workers.values()),
+                List.copyOf(logNodes.values()),
+                List.copyOf(shards.values()),
+                List.copyOf(topics.values()),
+                List.copyOf(jobs.values()),
+                List.copyOf(consumerGroups.values()),
+                List.copyOf(requestIds));
+    }
+
+    /** Returns false, and changes nothing, if {@code command} was decided on another state. */
+    boolean apply(Command command) {
+        if (command.previousId() != lastCommandId) {
+            return false;
+        }
+        command.changes().forEach(change -> change.applyTo(this));
+        lastCommandId = command.id();
+        return true;
+    }
+
+    long getLastCommandId() {
+        return lastCommandId;
+    }
+
+    /** Null until the first leader has initialized the cluster. */
+    public @Nullable String getClusterId() {
+        return clusterId;
+    }
+
+    /** Increases with each change of a log node, shard, topic or attempt. */
+    public long getTopologyVersion() {
+        return topologyVersion;
+    }
+
+    public long getLastAttempt() {
+        return lastAttempt;
+    }
+
+    public long getNextJobId() {
+        return lastJobId + 1;
+    }
+
+    public int getNextTopicId() {
+        return lastTopicId + 1;
+    }
+
+    public int getNextShardId() {
+        return lastShardId + 1;
+    }
+
+    public int getNextBrokerId() {
+        return lastBrokerId + 1;
+    }
+
+    public Collection<WorkerRecord> getWorkers() {
+        return Collections.unmodifiableCollection(workers.values());
+    }
+
+    public Collection<LogNodeRecord> getLogNodes() {
+        return Collections.unmodifiableCollection(logNodes.values());
+    }
+
+    public Collection<ShardInfo> getShards() {
+        return Collections.unmodifiableCollection(shards.values());
+    }
+
+    public Collection<Topic> getTopics() {
+        return Collections.unmodifiableCollection(topics.values());
+    }
+
+    /** In submission order. */
+    public Collection<Job> getJobs() {
+        return Collections.unmodifiableCollection(jobs.values());
+    }
+
+    public Collection<ConsumerGroup> getConsumerGroups() {
+        return Collections.unmodifiableCollection(consumerGroups.values());
+    }
+
+    public @Nullable WorkerRecord findWorker(String nodeId) {
+        return workers.get(nodeId);
+    }
+
+    public @Nullable LogNodeRecord findLogNode(String nodeId) {
+        return logNodes.get(nodeId);
+    }
+
+    public LogNodeRecord getLogNode(String nodeId) {
+        return requireNonNull(logNodes.get(nodeId), nodeId);
+    }
+
+    public @Nullable ShardInfo findShard(int shardId) {
+        return shards.get(shardId);
+    }
+
+    public ShardInfo getShard(int shardId) {
+        return requireNonNull(shards.get(shardId));
+    }
+
+    public @Nullable Topic findTopic(int topicId) {
+        return topics.get(topicId);
+    }
+
+    public Topic getTopic(int topicId) {
+        return requireNonNull(topics.get(topicId));
+    }
+
+    /** Finds an input or output topic. */
+    public @Nullable Topic findTopic(String name) {
+        for (Topic topic : topics.values()) {
+            if (topic.info().kind() != TopicKind.CHANGELOG && topic.info().name().equals(name)) {
+                return topic;
+            }
+        }
+        return null;
+    }
+
+    public @Nullable Job findJob(long jobId) {
+        return jobs.get(jobId);
+    }
+
+    public Job getJob(long jobId) {
+        return requireNonNull(jobs.get(jobId));
+    }
+
+    /** Finds the most recently submitted job with this name. */
+    public @Nullable Job findJob(String name) {
+        Job newest = null;
+        for (Job job : jobs.values()) {
+            if (job.spec().name().equals(name)) {
+                newest = job;
+            }
+        }
+        return newest;
+    }
+
+    public @Nullable ConsumerGroup findConsumerGroup(String name) {
+        return consumerGroups.get(name);
+    }
+
+    public boolean hasRequest(String requestId) {
+        return requestIds.contains(requestId);
+    }
+
+    /** The slots that tasks hold on each worker that has any. */
+    public Map<String, Integer> countUsedSlots() {
+        Map<String, Integer> usedSlots = new TreeMap<>();
+        for (Job job : jobs.values()) {
+            TaskGroup group = job.findActiveGroup();
+            if (group != null) {
+                group.countTasksByWorker().forEach((id, count) -> usedSlots.merge(id, count, Integer::sum));
+            }
+        }
+        return usedSlots;
+    }
+
+    void initializeCluster(String newClusterId) {
+        clusterId = newClusterId;
+        topologyVersion++;
+    }
+
+    void putWorker(WorkerRecord worker) {
+        workers.put(worker.id(), worker);
+    }
+
+    void putLogNode(LogNodeRecord node) {
+        logNodes.put(node.id(), node);
+        lastBrokerId = Math.max(lastBrokerId, node.info().brokerId());
+        topologyVersion++;
+    }
+
+    void deleteNode(String nodeId) {
+        workers.remove(nodeId);
+        if (logNodes.remove(nodeId) != null) {
+            topologyVersion++;
+        }
+    }
+
+    void putShard(ShardInfo shard) {
+        shards.put(shard.id(), shard);
+        lastShardId = Math.max(lastShardId, shard.id());
+        topologyVersion++;
+    }
+
+    void putTopic(Topic topic) {
+        topics.put(topic.info().id(), topic);
+        lastTopicId = Math.max(lastTopicId, topic.info().id());
+        topologyVersion++;
+    }
+
+    void deleteTopic(int topicId) {
+        Set<Integer> unusedShardIds = new HashSet<>(getTopic(topicId).info().shardIds());
+        topics.remove(topicId);
+        topics.values().forEach(topic -> topic.info().shardIds().forEach(unusedShardIds::remove));
+        shards.keySet().removeAll(unusedShardIds);
+        consumerGroups.replaceAll((name, group) -> group.removeTopic(topicId));
+        consumerGroups.values().removeIf(group -> group.offsets().isEmpty());
+        topologyVersion++;
+    }
+
+    void putJob(Job job) {
+        jobs.put(job.id(), job);
+        lastJobId = Math.max(lastJobId, job.id());
+    }
+
+    void deleteJob(long jobId) {
+        jobs.remove(jobId);
+    }
+
+    long allocateAttempt() {
+        topologyVersion++;
+        return ++lastAttempt;
+    }
+
+    void commitOffsets(ConsumerGroup update) {
+        ConsumerGroup current = consumerGroups.getOrDefault(update.name(), new ConsumerGroup(update.name(), 0, List.of()));
+        consumerGroups.put(update.name(), current.merge(update));
+    }
+
+    void deleteConsumerGroup(String name) {
+        consumerGroups.remove(name);
+    }
+
+    void recordRequest(String requestId) {
+        requestIds.add(requestId);
+        if (requestIds.size() > MAX_REQUEST_IDS) {
+            requestIds.remove(requestIds.iterator().next());
+        }
+    }
+}

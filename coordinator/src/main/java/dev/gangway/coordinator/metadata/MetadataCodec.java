@@ -1,0 +1,61 @@
+package dev.gangway.coordinator.metadata;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes commands and snapshots.
+ *
+ * <p>Layout: version (1 byte), CRC-32C of the body (4 bytes), the record as CBOR.
+ */
+final class MetadataCodec {
+    private static final byte VERSION = 1;
+    private static final int HEADER_BYTES = 5;
+    private static final ObjectMapper MAPPER = new CBORMapper();
+
+    static {
+        MAPPER.registerSubtypes(Change.class.getPermittedSubclasses());
+    }
+
+    private MetadataCodec() {}
+
+    static byte[] encode(Record value) {
+        try {
+            byte[] body = MAPPER.writeValueAsBytes(value);
+            return ByteBuffer.allocate(HEADER_BYTES + body.length)
+                    .put(VERSION)
+                    .putInt(computeChecksum(body, 0))
+                    .put(body)
+                    .array();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static <T extends Record> T decode(byte[] bytes, Class<T> type) {
+        if (bytes.length < HEADER_BYTES) {
+            throw new IllegalStateException("metadata record of " + bytes.length + " bytes has no header");
+        }
+        if (bytes[0] != VERSION) {
+            throw new IllegalStateException("metadata version=" + bytes[0] + " is not the supported " + VERSION);
+        }
+        if (ByteBuffer.wrap(bytes).getInt(1) != computeChecksum(bytes, HEADER_BYTES)) {
+            throw new IllegalStateException("metadata record of " + bytes.length + " bytes has a wrong checksum");
+        }
+        try {
+            return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int computeChecksum(byte[] bytes, int offset) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, bytes.length - offset);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.coordinator.consensus.MetadataLog;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the consensus log to the {@link Metadata}, and starts and ends the terms in which this replica leads. */
+public final class MetadataStateMachine implements MetadataLog.StateMachine {
+    /** The activity of a leader. */
+    public interface Term {
+        /** The committed metadata already includes {@code changes}. */
+        void onCommit(List<Change> changes);
+
+        void end();
+    }
+
+    private final MetadataLog log;
+    private final RandomGenerator random;
+    private final Function<MetadataStore, Term> termFactory;
+    private Metadata metadata = new Metadata();
+    private @Nullable ActiveTerm active;
+    private @Nullable String leaderId;
+
+    private record ActiveTerm(MetadataStore store, Term term) {}
+
+    public MetadataStateMachine(MetadataLog log, RandomGenerator random, Function<MetadataStore, Term> termFactory) {
+        this.log = log;
+        this.random = random;
+        this.termFactory = termFactory;
+    }
+
+    public @Nullable String getLeaderId() {
+        return leaderId;
+    }
+
+    @Override
+    public void apply(byte[] bytes) {
+        Command command = MetadataCodec.decode(bytes, Command.class);
+        if (!metadata.apply(command) || active == null) {
+            return;
+        }
+        Runnable callback = active.store().acknowledgeCommand(command.id());
+        if (callback == null) {
+            // A delayed command of an earlier term came first, so every pending command will be ignored.
+            replaceTerm(true);
+        } else {
+            active.term().onCommit(command.changes());
+            callback.run();
+        }
+    }
+
+    @Override
+    public byte[] takeSnapshot() {
+        return MetadataCodec.encode(metadata.toSnapshot());
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] snapshot) {
+        metadata = new Metadata(MetadataCodec.decode(snapshot, Snapshot.class));
+        replaceTerm(active != null);
+    }
+
+    @Override
+    public void onLeadershipChange(boolean leading, @Nullable String newLeaderId) {
+        leaderId = newLeaderId;
+        replaceTerm(leading);
+    }
+
+    private void replaceTerm(boolean leading) {
+        if (active != null) {
+            active.term().end();
+            active = null;
+        }
+        if (leading) {
+            MetadataStore store = new MetadataStore(log, random, metadata);
+            active = new ActiveTerm(store, termFactory.apply(store));
+        }
+    }
+}

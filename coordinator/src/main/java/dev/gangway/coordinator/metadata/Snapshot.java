@@ -1,0 +1,23 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of {@link Metadata}. */
+record Snapshot(
+        @Nullable String clusterId,
+        long lastCommandId,
+        long topologyVersion,
+        long lastAttempt,
+        long lastJobId,
+        int lastTopicId,
+        int lastShardId,
+        int lastBrokerId,
+        List<WorkerRecord> workers,
+        List<LogNodeRecord> logNodes,
+        List<ShardInfo> shards,
+        List<Topic> topics,
+        List<Job> jobs,
+        List<ConsumerGroup> consumerGroups,
+        List<String> requestIds) {}

@@ -1,0 +1,58 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.runtime.Address;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The placement of all tasks of one attempt.
+ *
+ * @param members ordered by host
+ * @param stages the source, then the keyed stages
+ */
+public record TaskGroup(int parallelism, List<Member> members, List<Stage> stages) {
+    public static final int SOURCE_STAGE_ID = -1;
+
+    /** One data loop of one worker process. */
+    public record Member(String workerId, long incarnation, int loopIndex, Address address) {}
+
+    /**
+     * The tasks of one stage.
+     *
+     * @param taskCounts by member index
+     * @param owners the member index of each key group; for the source, of each input partition
+     */
+    public record Stage(int stageId, List<Integer> taskCounts, List<Integer> owners) {}
+
+    public int countTasks() {
+        return parallelism * stages.size();
+    }
+
+    public int countTasks(int memberIndex) {
+        int taskCount = 0;
+        for (Stage stage : stages) {
+            taskCount += stage.taskCounts().get(memberIndex);
+        }
+        return taskCount;
+    }
+
+    /** The slots that the group takes on each worker, in member order. */
+    public Map<String, Integer> countTasksByWorker() {
+        Map<String, Integer> taskCounts = new LinkedHashMap<>();
+        for (int index = 0; index < members.size(); index++) {
+            taskCounts.merge(members.get(index).workerId(), countTasks(index), Integer::sum);
+        }
+        return taskCounts;
+    }
+
+    public @Nullable Stage findStage(int stageId) {
+        for (Stage stage : stages) {
+            if (stage.stageId() == stageId) {
+                return stage;
+            }
+        }
+        return null;
+    }
+}

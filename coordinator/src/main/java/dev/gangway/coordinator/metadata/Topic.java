@@ -1,0 +1,15 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topic.
+ *
+ * @param jobId the job that writes it; 0 for an input topic
+ */
+public record Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema) {
+    public static final long DEFAULT_RETENTION_MS = TimeUnit.HOURS.toMillis(24);
+}

@@ -1,0 +1,165 @@
+package dev.gangway.coordinator.placement;
+
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Places the task groups of several jobs in one step. Tasks and key groups stay where they are if they can, since that
+ * keeps their state in memory. The result depends only on the arguments.
+ */
+public final class GroupPlanner {
+    /** What a placement optimizes. */
+    public enum Goal {
+        /** The shortest stall after a failure: nothing moves between survivors, and lost key groups scatter. */
+        FAST_RESTORE,
+        /** Even load. */
+        BALANCE
+    }
+
+    private final List<WorkerSlots> workers;
+    private final Map<String, Integer> workerIndexes = new HashMap<>();
+    private final int[] usedSlots;
+    private final Goal goal;
+
+    private GroupPlanner(Collection<WorkerSlots> usableWorkers, Goal goal) {
+        workers = usableWorkers.stream().sorted(WorkerSlots.HOST_ORDER).toList();
+        for (int index = 0; index < workers.size(); index++) {
+            workerIndexes.put(workers.get(index).id(), index);
+        }
+        usedSlots = new int[workers.size()];
+        this.goal = goal;
+    }
+
+    /**
+     * Returns the new group of each job with a positive entry in {@code parallelisms}. A job with 0 gives up its slots,
+     * and a job with no entry keeps them.
+     */
+    public static Map<Long, TaskGroup> planGroups(
+            Collection<WorkerSlots> workers, Collection<Job> jobs, Map<Long, Integer> parallelisms, Goal goal) {
+        return new GroupPlanner(workers, goal).plan(jobs, parallelisms);
+    }
+
+    private record Draft(Job job, int parallelism, TaskLayout layout) {}
+
+    private Map<Long, TaskGroup> plan(Collection<Job> jobs, Map<Long, Integer> parallelisms) {
+        List<Draft> drafts = new ArrayList<>();
+        for (Job job : jobs) {
+            Integer parallelism = parallelisms.get(job.id());
+            if (parallelism == null) {
+                reserveSlots(job.findActiveGroup());
+            } else if (parallelism > 0) {
+                drafts.add(new Draft(job, parallelism, new TaskLayout(workers, usedSlots, job.spec().countStages())));
+            }
+        }
+        // A job that waited has no claim to its former slots, so the jobs that hold slots come first.
+        drafts.stream().filter(draft -> draft.job().state().holdsSlots()).forEach(this::retainTasks);
+        drafts.stream().filter(draft -> !draft.job().state().holdsSlots()).forEach(this::retainTasks);
+        drafts.forEach(draft -> draft.layout().addMissingTasks(draft.parallelism()));
+        Map<Long, TaskGroup> groups = new TreeMap<>();
+        for (Draft draft : drafts) {
+            if (goal == Goal.BALANCE) {
+                draft.layout().spreadPipelines();
+            }
+            groups.put(draft.job().id(), buildGroup(draft));
+        }
+        return groups;
+    }
+
+    private void reserveSlots(@Nullable TaskGroup group) {
+        if (group != null) {
+            group.countTasksByWorker().forEach((workerId, taskCount) -> {
+                Integer worker = workerIndexes.get(workerId);
+                if (worker != null) {
+                    usedSlots[worker] += taskCount;
+                }
+            });
+        }
+    }
+
+    private void retainTasks(Draft draft) {
+        TaskGroup previous = draft.job().attempt().group();
+        if (previous == null) {
+            return;
+        }
+        List<Integer> stageIds = listStageIds(draft.job());
+        for (int stage = 0; stage < stageIds.size(); stage++) {
+            TaskGroup.Stage previousStage = previous.findStage(stageIds.get(stage));
+            for (int index = 0; previousStage != null && index < previous.members().size(); index++) {
+                TaskGroup.Member member = previous.members().get(index);
+                Integer worker = workerIndexes.get(member.workerId());
+                if (worker != null && workers.get(worker).incarnation() == member.incarnation()) {
+                    int freeSlots = Math.max(0, workers.get(worker).slotCount() - usedSlots[worker]);
+                    int taskCount = Math.min(freeSlots, previousStage.taskCounts().get(index));
+                    draft.layout().addTasks(worker, member.loopIndex(), stage, taskCount);
+                }
+            }
+        }
+        draft.layout().removeExcessTasks(draft.parallelism());
+    }
+
+    private TaskGroup buildGroup(Draft draft) {
+        List<TaskGroup.Member> members = new ArrayList<>();
+        List<int[]> taskCountsByMember = new ArrayList<>();
+        for (int worker = 0; worker < workers.size(); worker++) {
+            WorkerSlots slots = workers.get(worker);
+            for (int loop = 0; loop < slots.loopAddresses().size(); loop++) {
+                int[] taskCounts = draft.layout().getTaskCounts(worker, loop);
+                if (Arrays.stream(taskCounts).sum() > 0) {
+                    members.add(new TaskGroup.Member(
+                            slots.id(), slots.incarnation(), loop, slots.loopAddresses().get(loop)));
+                    taskCountsByMember.add(taskCounts);
+                }
+            }
+        }
+        Map<TaskGroup.Member, Integer> memberIndexes = new HashMap<>();
+        members.forEach(member -> memberIndexes.put(member, memberIndexes.size()));
+        List<TaskGroup.Stage> stages = new ArrayList<>();
+        int[] restoreCounts = new int[members.size()];
+        for (int stageId : listStageIds(draft.job())) {
+            int stage = stages.size();
+            int[] taskCounts = taskCountsByMember.stream().mapToInt(counts -> counts[stage]).toArray();
+            KeyGroupAssigner assigner =
+                    new KeyGroupAssigner(taskCounts, findPreviousOwners(draft.job(), stageId, memberIndexes));
+            // A source has no state to restore.
+            int[] owners = goal == Goal.BALANCE || stageId == TaskGroup.SOURCE_STAGE_ID
+                    ? assigner.assignBalanced()
+                    : assigner.assignScattered(restoreCounts);
+            stages.add(new TaskGroup.Stage(stageId, toList(taskCounts), toList(owners)));
+        }
+        return new TaskGroup(draft.parallelism(), List.copyOf(members), List.copyOf(stages));
+    }
+
+    private static int[] findPreviousOwners(Job job, int stageId, Map<TaskGroup.Member, Integer> memberIndexes) {
+        int[] owners = new int[stageId == TaskGroup.SOURCE_STAGE_ID
+                ? job.definition().inputPartitionCount()
+                : job.spec().maxParallelism()];
+        Arrays.fill(owners, KeyGroupAssigner.NO_OWNER);
+        TaskGroup previous = job.attempt().group();
+        TaskGroup.Stage stage = previous == null ? null : previous.findStage(stageId);
+        if (previous != null && stage != null) {
+            int[] newIndexes = previous.members().stream()
+                    .mapToInt(member -> memberIndexes.getOrDefault(member, KeyGroupAssigner.NO_OWNER))
+                    .toArray();
+            Arrays.setAll(owners, keyGroup -> newIndexes[stage.owners().get(keyGroup)]);
+        }
+        return owners;
+    }
+
+    private static List<Integer> listStageIds(Job job) {
+        List<Integer> stageIds = new ArrayList<>(List.of(TaskGroup.SOURCE_STAGE_ID));
+        job.definition().stages().forEach(stage -> stageIds.add(stage.stageId()));
+        return stageIds;
+    }
+
+    private static List<Integer> toList(int[] values) {
+        return Arrays.stream(values).boxed().toList();
+    }
+}

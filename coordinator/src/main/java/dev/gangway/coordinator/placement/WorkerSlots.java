@@ -1,0 +1,22 @@
+package dev.gangway.coordinator.placement;
+
+import dev.gangway.runtime.Address;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/** A worker process that can take tasks. */
+public record WorkerSlots(String id, long incarnation, String host, int slotCount, List<Address> loopAddresses) {
+    /** By host, then by id, with {@code worker-2} before {@code worker-10}. */
+    public static final Comparator<WorkerSlots> HOST_ORDER = Comparator.comparing(WorkerSlots::host)
+            .thenComparingInt(worker -> worker.id().length())
+            .thenComparing(WorkerSlots::id);
+
+    public static int countSlots(Collection<WorkerSlots> workers) {
+        int slotCount = 0;
+        for (WorkerSlots worker : workers) {
+            slotCount += worker.slotCount();
+        }
+        return slotCount;
+    }
+}
