@@ -65,7 +65,8 @@ final class FailureDetector {
             Liveness liveness = session.getLiveness();
             trackBusyPeriod(liveness, session.isBusy(), nowMs);
             boolean busy = liveness.busySinceMs != Liveness.NEVER;
-            long silenceMs = nowMs - (busy ? Math.max(liveness.lastHeardMs, liveness.busySinceMs) : liveness.lastHeardMs);
+            long silenceMs =
+                    nowMs - (busy ? Math.max(liveness.lastHeardMs, liveness.busySinceMs) : liveness.lastHeardMs);
             if (!liveness.alive || 3 * silenceMs < 2 * timeoutMs) {
                 continue;
             }

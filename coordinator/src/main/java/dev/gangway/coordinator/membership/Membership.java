@@ -111,7 +111,8 @@ public final class Membership {
     /** Whether nodes may be missing only because they have not yet found this leader. */
     public boolean isIncomplete() {
         return !awaitedNodeIds.isEmpty()
-                || (clock.getTimeMs() < GRACE_MS && workers.size() < store.getProposed().getWorkers().size());
+                || (clock.getTimeMs() < GRACE_MS
+                        && workers.size() < store.getProposed().getWorkers().size());
     }
 
     /** How long ago a worker last registered or returned from silence. */
@@ -249,7 +250,8 @@ public final class Membership {
         if (!silent.isEmpty()) {
             silent.forEach(session -> session.getLiveness().alive = false);
             listener.onLoss(
-                    silent.stream().map(Session::getNodeId).toList(), "was silent for at least " + getTimeoutMs() + " ms");
+                    silent.stream().map(Session::getNodeId).toList(),
+                    "was silent for at least " + getTimeoutMs() + " ms");
         }
         if (!overdue.isEmpty()) {
             awaitedNodeIds.clear();
@@ -264,7 +266,8 @@ public final class Membership {
     /** Whether more than half of the nodes would be lost at once, or no node has been heard for a while. */
     private boolean isIsolated(int silentCount, int overdueCount, long nowMs) {
         if (silentCount + overdueCount == 0) {
-            return nowMs - lastMessageMs > GRACE_MS && !store.getProposed().getLogNodes().isEmpty();
+            return nowMs - lastMessageMs > GRACE_MS
+                    && !store.getProposed().getLogNodes().isEmpty();
         }
         long heardCount = sessions.values().stream().filter(Session::isAlive).count() - silentCount;
         return heardCount < silentCount + overdueCount;

@@ -50,7 +50,9 @@ public final class NodeRegistry {
         } else if (session instanceof LogSession logSession) {
             NodeMessage.RegisterLogNode node = logSession.getRegistration();
             LogNodeRecord previous = metadata.findLogNode(nodeId);
-            int brokerId = previous == null ? metadata.getNextBrokerId() : previous.info().brokerId();
+            int brokerId = previous == null
+                    ? metadata.getNextBrokerId()
+                    : previous.info().brokerId();
             LogNodeRecord current = new LogNodeRecord(
                     new LogNodeInfo(nodeId, brokerId, node.address(), node.kafkaAddress(), true),
                     node.host(),
@@ -85,7 +87,8 @@ public final class NodeRegistry {
         for (LogNodeRecord node : metadata.getLogNodes()) {
             if (node.mode() == NodeMode.REMOVED
                     && !connectedIds.contains(node.id())
-                    && metadata.getShards().stream().noneMatch(shard -> shard.replicas().contains(node.id()))) {
+                    && metadata.getShards().stream()
+                            .noneMatch(shard -> shard.replicas().contains(node.id()))) {
                 changes.add(new Change.DeleteNode(node.id()));
             }
         }

@@ -94,8 +94,7 @@ public sealed interface Change {
             JobState state,
             String reason,
             @Nullable TaskGroup group,
-            JobStatus.@Nullable Restart restart)
-            implements Change {
+            JobStatus.@Nullable Restart restart) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.putJob(metadata.getJob(jobId).beginAttempt(metadata.allocateAttempt(), this));

@@ -8,7 +8,8 @@ import java.util.TreeSet;
 
 /** The committed offsets of one consumer group, ordered by topic id and partition. */
 public record ConsumerGroup(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
-    ConsumerGroup merge(ConsumerGroup update) {
+    /** The offsets of {@code update} replace those of the same partitions. */
+    public ConsumerGroup merge(ConsumerGroup update) {
         Set<ConsumerOffset> merged = new TreeSet<>(
                 Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition));
         merged.addAll(update.offsets);

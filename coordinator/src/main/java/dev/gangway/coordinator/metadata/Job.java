@@ -99,7 +99,8 @@ public record Job(
     }
 
     public JobCommit toCommit() {
-        return new JobCommit(id, attempt.number(), attempt.baseEpoch(), committed().epoch());
+        return new JobCommit(
+                id, attempt.number(), attempt.baseEpoch(), committed().epoch());
     }
 
     Job redefine(JobDefinition newDefinition) {
@@ -107,7 +108,8 @@ public record Job(
         List<EmitPosition> positions = old.emitPositions().stream()
                 .filter(position -> newDefinition.findStage(position.stageId()) != null)
                 .toList();
-        CommittedEpoch kept = new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
+        CommittedEpoch kept =
+                new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
         Progress newProgress = new Progress(kept, progress.commitTimeMs(), progress.visibleWatermark());
         return new Job(id, submittedAtMs, newDefinition, attempt, newProgress, history);
     }

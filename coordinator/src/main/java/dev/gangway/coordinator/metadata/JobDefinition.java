@@ -31,11 +31,15 @@ public record JobDefinition(
     public record Stage(int stageId, int outputTopicId, int changelogTopicId, long historyStart, long historyMs) {}
 
     public @Nullable Stage findStage(int stageId) {
-        return stages.stream().filter(stage -> stage.stageId() == stageId).findFirst().orElse(null);
+        return stages.stream()
+                .filter(stage -> stage.stageId() == stageId)
+                .findFirst()
+                .orElse(null);
     }
 
     /** The shards that the job writes. */
     public List<Integer> listShardIds() {
-        return Stream.concat(outputShardIds.stream(), changelogShardIds.stream()).toList();
+        return Stream.concat(outputShardIds.stream(), changelogShardIds.stream())
+                .toList();
     }
 }

@@ -176,7 +176,8 @@ public final class Metadata {
     /** Finds an input or output topic. */
     public @Nullable Topic findTopic(String name) {
         for (Topic topic : topics.values()) {
-            if (topic.info().kind() != TopicKind.CHANGELOG && topic.info().name().equals(name)) {
+            if (topic.info().kind() != TopicKind.CHANGELOG
+                    && topic.info().name().equals(name)) {
                 return topic;
             }
         }
@@ -281,7 +282,8 @@ public final class Metadata {
     }
 
     void commitOffsets(ConsumerGroup update) {
-        ConsumerGroup current = consumerGroups.getOrDefault(update.name(), new ConsumerGroup(update.name(), 0, List.of()));
+        ConsumerGroup current =
+                consumerGroups.getOrDefault(update.name(), new ConsumerGroup(update.name(), 0, List.of()));
         consumerGroups.put(update.name(), current.merge(update));
     }
 

@@ -56,7 +56,10 @@ public final class GroupPlanner {
             if (parallelism == null) {
                 reserveSlots(job.findActiveGroup());
             } else if (parallelism > 0) {
-                drafts.add(new Draft(job, parallelism, new TaskLayout(workers, usedSlots, job.spec().countStages())));
+                drafts.add(new Draft(
+                        job,
+                        parallelism,
+                        new TaskLayout(workers, usedSlots, job.spec().countStages())));
             }
         }
         // A job that waited has no claim to its former slots, so the jobs that hold slots come first.
@@ -92,12 +95,15 @@ public final class GroupPlanner {
         List<Integer> stageIds = listStageIds(draft.job());
         for (int stage = 0; stage < stageIds.size(); stage++) {
             TaskGroup.Stage previousStage = previous.findStage(stageIds.get(stage));
-            for (int index = 0; previousStage != null && index < previous.members().size(); index++) {
+            for (int index = 0;
+                    previousStage != null && index < previous.members().size();
+                    index++) {
                 TaskGroup.Member member = previous.members().get(index);
                 Integer worker = workerIndexes.get(member.workerId());
                 if (worker != null && workers.get(worker).incarnation() == member.incarnation()) {
                     int freeSlots = Math.max(0, workers.get(worker).slotCount() - usedSlots[worker]);
-                    int taskCount = Math.min(freeSlots, previousStage.taskCounts().get(index));
+                    int taskCount =
+                            Math.min(freeSlots, previousStage.taskCounts().get(index));
                     draft.layout().addTasks(worker, member.loopIndex(), stage, taskCount);
                 }
             }
@@ -114,7 +120,10 @@ public final class GroupPlanner {
                 int[] taskCounts = draft.layout().getTaskCounts(worker, loop);
                 if (Arrays.stream(taskCounts).sum() > 0) {
                     members.add(new TaskGroup.Member(
-                            slots.id(), slots.incarnation(), loop, slots.loopAddresses().get(loop)));
+                            slots.id(),
+                            slots.incarnation(),
+                            loop,
+                            slots.loopAddresses().get(loop)));
                     taskCountsByMember.add(taskCounts);
                 }
             }
@@ -125,7 +134,9 @@ public final class GroupPlanner {
         int[] restoreCounts = new int[members.size()];
         for (int stageId : listStageIds(draft.job())) {
             int stage = stages.size();
-            int[] taskCounts = taskCountsByMember.stream().mapToInt(counts -> counts[stage]).toArray();
+            int[] taskCounts = taskCountsByMember.stream()
+                    .mapToInt(counts -> counts[stage])
+                    .toArray();
             KeyGroupAssigner assigner =
                     new KeyGroupAssigner(taskCounts, findPreviousOwners(draft.job(), stageId, memberIndexes));
             // A source has no state to restore.
@@ -138,9 +149,10 @@ public final class GroupPlanner {
     }
 
     private static int[] findPreviousOwners(Job job, int stageId, Map<TaskGroup.Member, Integer> memberIndexes) {
-        int[] owners = new int[stageId == TaskGroup.SOURCE_STAGE_ID
-                ? job.definition().inputPartitionCount()
-                : job.spec().maxParallelism()];
+        int[] owners = new int
+                [stageId == TaskGroup.SOURCE_STAGE_ID
+                        ? job.definition().inputPartitionCount()
+                        : job.spec().maxParallelism()];
         Arrays.fill(owners, KeyGroupAssigner.NO_OWNER);
         TaskGroup previous = job.attempt().group();
         TaskGroup.Stage stage = previous == null ? null : previous.findStage(stageId);

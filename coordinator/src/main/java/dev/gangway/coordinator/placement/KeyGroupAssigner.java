@@ -67,7 +67,8 @@ final class KeyGroupAssigner {
         if (3 * unownedCount > owners.length) {
             return assignBalanced();
         }
-        int memberCount = (int) Arrays.stream(taskCounts).filter(count -> count > 0).count();
+        int memberCount =
+                (int) Arrays.stream(taskCounts).filter(count -> count > 0).count();
         int limit = (unownedCount + memberCount - 1) / memberCount;
         int[] receivedCounts = new int[taskCounts.length];
         for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {

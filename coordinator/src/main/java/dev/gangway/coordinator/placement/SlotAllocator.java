@@ -36,7 +36,10 @@ public final class SlotAllocator {
 
     /** The slots that the jobs need to run at their full parallelism. */
     public static int countNeededSlots(Collection<Job> jobs) {
-        return jobs.stream().filter(Job::needsSlots).mapToInt(job -> countFullSlots(job.spec())).sum();
+        return jobs.stream()
+                .filter(Job::needsSlots)
+                .mapToInt(job -> countFullSlots(job.spec()))
+                .sum();
     }
 
     public static int countFullSlots(JobSpec spec) {

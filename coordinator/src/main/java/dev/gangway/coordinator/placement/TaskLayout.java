@@ -42,7 +42,8 @@ final class TaskLayout {
         hostTotals = new int[workers.size()];
         for (int worker = 0; worker < workers.size(); worker++) {
             taskCounts[worker] = new int[workers.get(worker).loopAddresses().size()][stageCount];
-            boolean sameHost = worker > 0 && workers.get(worker).host().equals(workers.get(worker - 1).host());
+            boolean sameHost = worker > 0
+                    && workers.get(worker).host().equals(workers.get(worker - 1).host());
             hostIndexes[worker] = sameHost ? hostIndexes[worker - 1] : worker;
         }
     }
@@ -191,6 +192,7 @@ final class TaskLayout {
         int order = Integer.compare(counts[stage], otherCounts[stage]);
         return order != 0
                 ? order
-                : Integer.compare(Arrays.stream(counts).sum(), Arrays.stream(otherCounts).sum());
+                : Integer.compare(
+                        Arrays.stream(counts).sum(), Arrays.stream(otherCounts).sum());
     }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param backpressureRatio the largest share of the last second in which a member's sources waited for credits
  * @param busyRatio the largest share of the last second that a member spent in operators
  * @param commitLatency from closing an epoch to its commit
- * @param outputLatency from the previous visible watermark to the time at which an epoch's rows are visible: the
- *     latency of the epoch's oldest possible row
+ * @param outputLatency from the previous commit's watermark to the wall-clock time of an epoch's commit: the latency
+ *     of the epoch's oldest possible row; 0 for a backfill
  * @param slowestWorker the worker that most often reported an epoch last, in the period of the latencies
  */
 public record JobMetrics(

@@ -113,8 +113,7 @@ public final class JobFileParser {
         String name = job.requireField("name").readText();
         int parallelism =
                 job.findField("parallelism").map(YamlField::readInteger).orElse(1);
-        int defaultMaxParallelism =
-                Math.min(JobSpec.MAX_KEY_GROUPS, Math.max(4 * parallelism, Math.min(16 * parallelism, 128)));
+        int defaultMaxParallelism = JobSpec.computeDefaultMaxParallelism(parallelism);
         return new JobSpec(
                 name,
                 parallelism,

@@ -26,6 +26,11 @@ public record JobSpec(
     public static final int MAX_KEY_GROUPS = 4096;
     public static final int MAX_KEY_BYTES = 256;
 
+    /** The number of key groups of a job whose file names none. */
+    public static int computeDefaultMaxParallelism(int parallelism) {
+        return Math.min(MAX_KEY_GROUPS, Math.max(4 * parallelism, Math.min(16 * parallelism, 128)));
+    }
+
     /** The source stage plus the keyed stages. A job takes {@code parallelism} slots for each. */
     public int countStages() {
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();

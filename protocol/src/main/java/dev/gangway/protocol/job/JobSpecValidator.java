@@ -32,6 +32,10 @@ public final class JobSpecValidator {
         new JobSpecValidator().checkJob(job);
     }
 
+    public static boolean isValidTopicName(String name) {
+        return TOPIC_NAME.matcher(name).matches();
+    }
+
     private void checkJob(JobSpec job) {
         checkRule(
                 JOB_NAME.matcher(requireValue(job.name(), "name")).matches(),
@@ -166,7 +170,7 @@ public final class JobSpecValidator {
 
     private void checkTopic(String path, String topic) {
         checkRule(
-                TOPIC_NAME.matcher(requireValue(topic, path)).matches(),
+                isValidTopicName(requireValue(topic, path)),
                 path,
                 "expected a topic name of up to 249 letters, digits, '.', '_' and '-'");
         String otherPath = pathsByTopic.putIfAbsent(topic, path);

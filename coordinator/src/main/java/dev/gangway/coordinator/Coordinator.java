@@ -1,0 +1,131 @@
+package dev.gangway.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.admin.DispatchingAdminService;
+import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.coordinator.membership.NodeConnection;
+import dev.gangway.coordinator.metadata.MetadataStateMachine;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator process. It replicates the metadata, and while it leads it manages membership, admission, placement,
+ * epoch commits and shard leaders. A follower only redirects nodes and clients.
+ *
+ * <p>Thread ownership: the event loop of the environment, except for {@link #start} and the {@link AdminService}.
+ */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    /** When every coordinator has tried, the nodes really are gone, and one of them must act on that. */
+    private static final long TRANSFER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(60);
+
+    private final CoordinatorConfig config;
+    private final Environment environment;
+    private final MetadataLog log;
+    private final MetadataStateMachine stateMachine;
+    private final AdminService adminService;
+    private @Nullable Leader leader;
+    private long nextTransferNs;
+
+    public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
+        this.config = config;
+        this.environment = environment;
+        this.log = log;
+        stateMachine = new MetadataStateMachine(
+                log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
+        adminService = new DispatchingAdminService(environment.loop(), this::getLeaderService);
+    }
+
+    public void start() {
+        environment.loop().execute(() -> {
+            nextTransferNs = environment.loop().getNanoTime();
+            environment
+                    .network()
+                    .listen(
+                            config.getListenAddress(),
+                            connection -> new NodeConnection(environment, connection, this::register));
+            log.start(stateMachine);
+        });
+    }
+
+    public AdminService getAdminService() {
+        return adminService;
+    }
+
+    private void register(NodeConnection connection, NodeMessage registration) {
+        if (leader != null) {
+            leader.getMembership().register(connection, registration);
+        } else {
+            connection.redirect(findLeaderAddress());
+        }
+    }
+
+    private AdminService getLeaderService() {
+        if (leader == null) {
+            throw createNotLeaderException();
+        }
+        return leader.getAdminService();
+    }
+
+    private Leader beginTerm(MetadataStore store) {
+        LOG.info("Coordinator {} is active", config.nodeId());
+        leader = new Leader(config, environment.loop(), log, store, new Leader.Owner() {
+            @Override
+            public boolean tryTransferLeadership() {
+                return transferLeadership();
+            }
+
+            @Override
+            public void onTermEnd() {
+                endTerm();
+            }
+        });
+        return leader;
+    }
+
+    private void endTerm() {
+        Leader ended = requireNonNull(leader);
+        leader = null;
+        LOG.info("Coordinator {} is no longer active", config.nodeId());
+        ended.getMembership().redirectAll(findLeaderAddress());
+        ended.getAdminService().failPendingCommands(createNotLeaderException());
+    }
+
+    private boolean transferLeadership() {
+        long nowNs = environment.loop().getNanoTime();
+        if (nowNs - nextTransferNs < 0 || log.getHealthyReplicas().size() < 2) {
+            return false;
+        }
+        LOG.warn("Coordinator {} hears fewer than half of the nodes, and transfers leadership", config.nodeId());
+        nextTransferNs = nowNs + TRANSFER_INTERVAL_NS;
+        log.transferLeadership();
+        return true;
+    }
+
+    private @Nullable String findOtherLeaderId() {
+        String leaderId = stateMachine.getLeaderId();
+        return config.nodeId().equals(leaderId) ? null : leaderId;
+    }
+
+    private @Nullable Address findLeaderAddress() {
+        String leaderId = findOtherLeaderId();
+        return leaderId == null ? null : config.addresses().get(leaderId);
+    }
+
+    private AdminException createNotLeaderException() {
+        String recovery = log.getRecoveryStatus();
+        String message =
+                "coordinator " + config.nodeId() + " is not active" + (recovery == null ? "" : ": " + recovery);
+        return new AdminException(new AdminError(AdminError.Kind.NOT_LEADER, message, findOtherLeaderId()));
+    }
+}

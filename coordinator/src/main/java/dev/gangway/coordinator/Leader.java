@@ -1,0 +1,158 @@
+package dev.gangway.coordinator;
+
+import dev.gangway.coordinator.admin.CoordinatorGroup;
+import dev.gangway.coordinator.admin.LeaderAdminService;
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.NodeRegistry;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStateMachine;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.scheduling.MovePlanner;
+import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.shard.ReplicaRebuilder;
+import dev.gangway.coordinator.shard.ShardLeaderSupervisor;
+import dev.gangway.coordinator.shard.TopologyPublisher;
+import dev.gangway.coordinator.topic.KafkaRequestHandler;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.EventLoop;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything that a coordinator does during one term as leader. This class only connects the parts. */
+final class Leader implements MetadataStateMachine.Term, Membership.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+    /** What a term needs from the coordinator, which outlives it. */
+    interface Owner {
+        /** Returns whether another coordinator has been asked to lead. */
+        boolean tryTransferLeadership();
+
+        void onTermEnd();
+    }
+
+    private final Owner owner;
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final NodeRegistry registry;
+    private final JobExecutor executor;
+    private final Scheduler scheduler;
+    private final MovePlanner movePlanner;
+    private final TopologyPublisher publisher;
+    private final ShardLeaderSupervisor leaderSupervisor;
+    private final KafkaRequestHandler kafkaRequests;
+    private final LeaderAdminService adminService;
+    private long publishedVersion;
+
+    Leader(CoordinatorConfig config, EventLoop loop, MetadataLog log, MetadataStore store, Owner owner) {
+        this.owner = owner;
+        this.store = store;
+        clock = new LeaderClock(loop);
+        membership = new Membership(clock, store, this);
+        registry = new NodeRegistry(clock, store, membership);
+        executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
+        scheduler = new Scheduler(clock, store, membership, executor);
+        movePlanner = new MovePlanner(clock, store, membership, executor);
+        publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
+        leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
+        new ReplicaRebuilder(clock, store, membership, config.replicaRebuildDelayMs()).start();
+        kafkaRequests = new KafkaRequestHandler(clock, store);
+        CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
+        adminService = new LeaderAdminService(clock, store, membership, executor, scheduler, movePlanner, coordinators);
+        publishedVersion = store.getCommitted().getTopologyVersion();
+        if (store.getProposed().getClusterId() == null) {
+            UUID clusterId =
+                    new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
+            store.propose(List.of(new Change.InitializeCluster(clusterId.toString())));
+        }
+        executor.reconcileExecutions();
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    LeaderAdminService getAdminService() {
+        return adminService;
+    }
+
+    @Override
+    public void onCommit(List<Change> changes) {
+        Metadata metadata = store.getCommitted();
+        for (Change change : changes) {
+            if (change instanceof Change.CommitEpoch commit) {
+                Job job = metadata.getJob(commit.jobId());
+                publisher.publishCommit(job);
+                executor.handleCommit(job);
+            }
+        }
+        if (metadata.getTopologyVersion() != publishedVersion) {
+            publishedVersion = metadata.getTopologyVersion();
+            publisher.publishTopology();
+            executor.reconcileExecutions();
+            movePlanner.handleAttemptChange();
+        }
+    }
+
+    @Override
+    public void end() {
+        clock.stop();
+        owner.onTermEnd();
+    }
+
+    @Override
+    public void onRegistration(Session session) {
+        registry.recordRegistration(session);
+        publisher.publishTopology(session);
+        if (session instanceof WorkerSession worker) {
+            executor.handleRegistration(worker);
+            movePlanner.handleRegistration(worker);
+        } else {
+            leaderSupervisor.superviseLeaders();
+        }
+    }
+
+    @Override
+    public void onMessage(Session session, NodeMessage message) {
+        if (session instanceof WorkerSession worker) {
+            if (message instanceof NodeMessage.Preloaded preloaded) {
+                movePlanner.handlePreloaded(worker, preloaded);
+            } else {
+                executor.handleWorkerMessage(worker, message);
+            }
+        } else if (message instanceof NodeMessage.LogHeartbeat) {
+            executor.handleLogHeartbeat();
+        } else {
+            kafkaRequests.handleMessage((LogSession) session, message);
+        }
+    }
+
+    @Override
+    public void onLoss(List<String> nodeIds, String cause) {
+        executor.handleLoss(nodeIds, cause);
+        if (nodeIds.stream().anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) != null)) {
+            leaderSupervisor.superviseLeaders();
+        }
+        LOG.info("Lost {}: {}", nodeIds, cause);
+    }
+
+    @Override
+    public boolean onIsolation() {
+        return owner.tryTransferLeadership();
+    }
+
+    /** Runs after the pending network events, so that connections that closed together cause one restart. */
+    private void scheduleJobsSoon() {
+        clock.scheduleNs(0, scheduler::scheduleJobs);
+    }
+}

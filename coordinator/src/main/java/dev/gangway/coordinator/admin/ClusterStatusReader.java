@@ -1,0 +1,269 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.execution.Execution;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.WorkerRecord;
+import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.protocol.admin.NodeStatus.State;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.Address;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the cluster, its nodes and its topics, from the committed metadata and the nodes' heartbeats. */
+final class ClusterStatusReader {
+    private final MetadataStore store;
+    private final Membership membership;
+    private final JobExecutor executor;
+    private final CoordinatorGroup coordinators;
+    private final ShardHealth health;
+    private final WorkerPool pool;
+
+    ClusterStatusReader(
+            MetadataStore store, Membership membership, JobExecutor executor, CoordinatorGroup coordinators) {
+        this.store = store;
+        this.membership = membership;
+        this.executor = executor;
+        this.coordinators = coordinators;
+        health = new ShardHealth(membership);
+        pool = new WorkerPool(membership);
+    }
+
+    ClusterStatus describeCluster() {
+        Metadata metadata = store.getCommitted();
+        List<ShardStatus> shards =
+                metadata.getShards().stream().map(this::describeShard).toList();
+        return new ClusterStatus(
+                Objects.toString(metadata.getClusterId(), ""),
+                coordinators.localId(),
+                metadata.getLogNodes().stream()
+                        .map(node -> node.info().kafkaAddress().toString())
+                        .collect(Collectors.joining(",")),
+                WorkerSlots.countSlots(pool.listPreferredWorkers(metadata)),
+                pool.countFreeSlots(metadata),
+                (int) shards.stream()
+                        .filter(shard -> shard.healthyReplicas().size()
+                                < shard.replicas().size())
+                        .count(),
+                (int) shards.stream().filter(shard -> !shard.available()).count(),
+                describeNodes(),
+                shards);
+    }
+
+    NodeStatus describeNode(String nodeId) {
+        return describeNodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new AdminException(AdminError.Kind.NOT_FOUND, "node " + nodeId + " does not exist"));
+    }
+
+    TopicStatus describeTopic(Topic topic) {
+        Metadata metadata = store.getCommitted();
+        TopicInfo info = topic.info();
+        Job writer = metadata.findJob(topic.jobId());
+        return new TopicStatus(
+                info.name(),
+                info.kind(),
+                info.partitionCount(),
+                info.retentionMs(),
+                info.retentionBytes(),
+                writer == null ? null : writer.spec().name(),
+                metadata.getJobs().stream()
+                        .filter(job ->
+                                !job.state().hasEnded() && job.definition().inputTopicId() == info.id())
+                        .map(job -> job.spec().name())
+                        .toList(),
+                info.shardIds().stream()
+                        .map(metadata::getShard)
+                        .map(this::describeShard)
+                        .toList());
+    }
+
+    private ShardStatus describeShard(ShardInfo shard) {
+        long sizeBytes = 0;
+        List<String> details = new ArrayList<>();
+        for (String nodeId : shard.replicas()) {
+            ShardReport report = health.findReport(shard, nodeId);
+            if (report != null) {
+                sizeBytes = Math.max(sizeBytes, report.sizeBytes());
+                if (report.detail() != null) {
+                    details.add(nodeId + ": " + report.detail());
+                }
+            } else if (membership.findLiveLogNode(nodeId) == null) {
+                details.add(nodeId + (shard.abandonedReplicas().contains(nodeId) ? " is abandoned" : " is down"));
+            }
+        }
+        return new ShardStatus(
+                shard.id(),
+                shard.kind(),
+                shard.leader(),
+                shard.leaderEpoch(),
+                health.isServing(shard),
+                shard.replicas(),
+                health.listHealthyReplicas(shard),
+                sizeBytes,
+                details.isEmpty() ? null : String.join("; ", details));
+    }
+
+    private List<NodeStatus> describeNodes() {
+        Metadata metadata = store.getCommitted();
+        List<NodeStatus> nodes = new ArrayList<>();
+        List<String> healthyIds = coordinators.log().getHealthyReplicas();
+        coordinators.addresses().forEach((id, address) -> nodes.add(describeCoordinator(id, address, healthyIds)));
+        metadata.getLogNodes().forEach(node -> nodes.add(describeLogNode(node)));
+        Map<String, Long> stateBytes = new HashMap<>();
+        for (Job job : metadata.getJobs()) {
+            Execution execution = executor.findExecution(job);
+            if (execution != null) {
+                execution.getDriver().getMetrics().addStateBytes(stateBytes);
+            }
+        }
+        Map<String, Integer> usedSlots = metadata.countUsedSlots();
+        metadata.getWorkers().stream()
+                .sorted(Comparator.comparingInt(worker -> worker.id().length()))
+                .forEach(worker -> nodes.add(describeWorker(
+                        worker, usedSlots.getOrDefault(worker.id(), 0), stateBytes.getOrDefault(worker.id(), 0L))));
+        return nodes;
+    }
+
+    private NodeStatus describeCoordinator(String id, Address address, List<String> healthyIds) {
+        boolean alive = healthyIds.contains(id);
+        boolean leader = id.equals(coordinators.localId());
+        boolean hasMajority = 2 * (healthyIds.size() - (alive ? 1 : 0))
+                > coordinators.addresses().size();
+        return new NodeStatus(
+                id,
+                NodeRole.COORDINATOR,
+                address.host(),
+                alive ? State.UP : State.DOWN,
+                alive,
+                leader,
+                hasMajority && !leader,
+                hasMajority ? null : "the other coordinators are no healthy majority",
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0);
+    }
+
+    private NodeStatus describeWorker(WorkerRecord worker, int usedSlots, long stateBytes) {
+        WorkerSession session = membership.findLiveWorker(worker.id());
+        String detail = describeExclusion(worker.id());
+        if (worker.mode() != NodeMode.ACTIVE && usedSlots > 0) {
+            detail = usedSlots + " tasks have not moved; they stay if their job would fall below its min_parallelism";
+        }
+        return new NodeStatus(
+                worker.id(),
+                NodeRole.WORKER,
+                worker.host(),
+                findState(worker.id(), worker.mode(), session, false),
+                session != null,
+                false,
+                usedSlots == 0,
+                detail,
+                worker.slotCount(),
+                usedSlots,
+                stateBytes,
+                session == null ? 0 : session.getRegistration().memoryLimitBytes(),
+                0,
+                0,
+                0,
+                0,
+                session == null ? 0 : session.getClockOffsetMs());
+    }
+
+    private NodeStatus describeLogNode(LogNodeRecord node) {
+        LogSession session = membership.findLiveLogNode(node.id());
+        List<ShardInfo> shards = store.getCommitted().getShards().stream()
+                .filter(shard -> shard.replicas().contains(node.id()))
+                .toList();
+        String obstacle = findObstacleToStop(node, shards);
+        boolean recovering = shards.stream().anyMatch(shard -> !health.isHealthy(shard, node.id()));
+        return new NodeStatus(
+                node.id(),
+                NodeRole.LOG,
+                node.host(),
+                findState(node.id(), node.mode(), session, recovering),
+                session != null,
+                false,
+                obstacle == null,
+                node.mode() == NodeMode.ACTIVE ? describeExclusion(node.id()) : obstacle,
+                0,
+                0,
+                0,
+                0,
+                shards.size(),
+                (int) shards.stream()
+                        .filter(shard -> shard.leader().equals(node.id()))
+                        .count(),
+                session == null ? 0 : session.getHeartbeat().freeDiskBytes(),
+                session == null ? 0 : session.getHeartbeat().totalDiskBytes(),
+                session == null ? 0 : session.getClockOffsetMs());
+    }
+
+    private @Nullable String findObstacleToStop(LogNodeRecord node, List<ShardInfo> shards) {
+        for (ShardInfo shard : shards) {
+            if (!health.hasMajorityWithout(shard, node.id())) {
+                return "shard " + shard.id() + " has no healthy majority without it";
+            } else if (shard.leader().equals(node.id())) {
+                return "it leads shard " + shard.id();
+            } else if (node.mode() == NodeMode.REMOVED) {
+                return "its replica of shard " + shard.id() + " has not been replaced";
+            }
+        }
+        if (node.mode() == NodeMode.REMOVED
+                && !store.getCommitted().getShards().stream().allMatch(health::isFullyReplicated)) {
+            return "replicas are being rebuilt";
+        }
+        return null;
+    }
+
+    private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {
+        if (mode != NodeMode.ACTIVE) {
+            return mode == NodeMode.DRAINED ? State.DRAINED : State.REMOVED;
+        } else if (session == null) {
+            return State.DOWN;
+        } else if (recovering) {
+            return State.RECOVERING;
+        }
+        return membership.getExclusions().isExcluded(nodeId) ? State.EXCLUDED : State.UP;
+    }
+
+    private @Nullable String describeExclusion(String nodeId) {
+        Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(nodeId);
+        return exclusion == null ? null : exclusion.cause();
+    }
+}

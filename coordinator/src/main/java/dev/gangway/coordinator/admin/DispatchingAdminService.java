@@ -1,0 +1,137 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Passes commands from any thread to the coordinator's event loop, and there to the current leader term. */
+public final class DispatchingAdminService implements AdminService {
+    private final EventLoop loop;
+    private final Supplier<AdminService> leaderService;
+
+    /** {@code leaderService} runs on {@code loop}, and throws an {@link AdminException} on a follower. */
+    public DispatchingAdminService(EventLoop loop, Supplier<AdminService> leaderService) {
+        this.loop = loop;
+        this.leaderService = leaderService;
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return dispatch(AdminService::getClusterStatus);
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
+        return dispatch(service -> service.submitJob(request));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
+        return dispatch(service -> service.updateJob(request));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
+        return dispatch(service -> service.cancelJob(request));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
+        return dispatch(service -> service.suspendJob(request));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
+        return dispatch(service -> service.resumeJob(request));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> getJobStatus(String name) {
+        return dispatch(service -> service.getJobStatus(name));
+    }
+
+    @Override
+    public CompletableFuture<List<JobStatus>> listJobs() {
+        return dispatch(AdminService::listJobs);
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
+        return dispatch(service -> service.createTopic(request));
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
+        return dispatch(service -> service.alterTopic(request));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
+        return dispatch(service -> service.deleteTopic(request));
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> describeTopic(String name) {
+        return dispatch(service -> service.describeTopic(name));
+    }
+
+    @Override
+    public CompletableFuture<List<TopicStatus>> listTopics() {
+        return dispatch(AdminService::listTopics);
+    }
+
+    @Override
+    public CompletableFuture<TopicSchema> getTopicSchema(String name) {
+        return dispatch(service -> service.getTopicSchema(name));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
+        return dispatch(service -> service.drainNode(request));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
+        return dispatch(service -> service.undrainNode(request));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> removeNode(AdminRequest.ChangeNode request) {
+        return dispatch(service -> service.removeNode(request));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
+        return dispatch(service -> service.abandonReplicas(request));
+    }
+
+    private <T> CompletableFuture<T> dispatch(Function<AdminService, CompletableFuture<T>> command) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        loop.execute(() -> {
+            try {
+                CompletableFuture<T> unused = command.apply(leaderService.get()).whenComplete((result, failure) -> {
+                    if (failure == null) {
+                        future.complete(result);
+                    } else {
+                        future.completeExceptionally(
+                                failure instanceof CompletionException ? failure.getCause() : failure);
+                    }
+                });
+            } catch (AdminException e) {
+                future.completeExceptionally(e);
+            }
+        });
+        return future;
+    }
+}

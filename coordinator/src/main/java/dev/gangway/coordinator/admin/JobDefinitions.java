@@ -1,0 +1,140 @@
+package dev.gangway.coordinator.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.shard.ShardPlacer;
+import dev.gangway.coordinator.topic.OutputSchemas;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
+final class JobDefinitions {
+    private final Transaction transaction;
+    private final long jobId;
+    private final JobSpec spec;
+    private final ShardPlacer.JobShards shards;
+
+    private JobDefinitions(Transaction transaction, long jobId, JobSpec spec, ShardPlacer.JobShards shards) {
+        this.transaction = transaction;
+        this.jobId = jobId;
+        this.spec = spec;
+        this.shards = shards;
+    }
+
+    static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec) {
+        Topic input = transaction.getMetadata().findTopic(spec.source().topic());
+        if (input == null || input.info().kind() != TopicKind.INPUT) {
+            throw new AdminException(
+                    Kind.INVALID,
+                    "source.topic: " + spec.source().topic()
+                            + (input == null
+                                    ? " does not exist; create it with 'gangway topic create'"
+                                    : " is the output of a job, which no job can read"));
+        }
+        if (input.schema() == null) {
+            transaction.add(new Change.PutTopic(new Topic(input.info(), 0, OutputSchemas.getInputSchema(spec))));
+        }
+        JobDefinitions factory = new JobDefinitions(
+                transaction, jobId, spec, ShardPlacer.createJobShards(transaction, jobId, spec.maxParallelism()));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        if (spec.deduplicate() != null) {
+            stages.add(factory.createDeduplicateStage(spec.deduplicate()));
+        }
+        spec.windows().forEach(window -> stages.add(factory.createWindowStage(window, Watermarks.MIN)));
+        return new JobDefinition(
+                spec,
+                input.info().id(),
+                input.info().partitionCount(),
+                factory.createOutputTopic(spec.exceptionsTopic(), OutputSchemas.JSON),
+                List.copyOf(stages),
+                findLastStageId(spec, 0),
+                factory.shards.outputShardIds(),
+                factory.shards.changelogShardIds());
+    }
+
+    /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
+    static JobDefinition redefineJob(Transaction transaction, Job job, JobSpec spec) {
+        JobDefinition old = job.definition();
+        JobDefinitions factory = new JobDefinitions(
+                transaction, job.id(), spec, new ShardPlacer.JobShards(old.outputShardIds(), old.changelogShardIds()));
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        if (spec.deduplicate() != null) {
+            stages.add(requireNonNull(old.findStage(JobSpec.DEDUPLICATE_STAGE_ID)));
+        }
+        for (JobSpec.Window window : spec.windows()) {
+            JobDefinition.Stage stage = old.findStage(window.stageId());
+            stages.add(
+                    stage != null
+                            ? stage
+                            : factory.createWindowStage(window, job.committed().watermark()));
+        }
+        old.stages().stream()
+                .filter(stage -> !stages.contains(stage))
+                .forEach(stage -> transaction.add(new Change.DeleteTopic(stage.changelogTopicId())));
+        return new JobDefinition(
+                spec,
+                old.inputTopicId(),
+                old.inputPartitionCount(),
+                old.exceptionsTopicId(),
+                List.copyOf(stages),
+                findLastStageId(spec, old.lastStageId()),
+                old.outputShardIds(),
+                old.changelogShardIds());
+    }
+
+    private static int findLastStageId(JobSpec spec, int earlierStageId) {
+        return spec.windows().stream().mapToInt(JobSpec.Window::stageId).reduce(earlierStageId, Math::max);
+    }
+
+    private JobDefinition.Stage createDeduplicateStage(JobSpec.Deduplicate deduplicate) {
+        String output = deduplicate.outputTopic();
+        return new JobDefinition.Stage(
+                JobSpec.DEDUPLICATE_STAGE_ID,
+                output == null ? Deployment.NO_TOPIC : createOutputTopic(output, OutputSchemas.getInputSchema(spec)),
+                createChangelog(JobSpec.DEDUPLICATE_STAGE_ID),
+                Watermarks.MIN,
+                deduplicate.retentionMs());
+    }
+
+    private JobDefinition.Stage createWindowStage(JobSpec.Window window, long historyStart) {
+        return new JobDefinition.Stage(
+                window.stageId(),
+                createOutputTopic(window.outputTopic(), OutputSchemas.buildCountSchema(spec, window)),
+                createChangelog(window.stageId()),
+                historyStart,
+                window.findLargestSizeMs() + window.slideMs());
+    }
+
+    private int createOutputTopic(String name, TopicSchema schema) {
+        Topic existing = transaction.getMetadata().findTopic(name);
+        if (existing != null) {
+            Job writer = transaction.getMetadata().findJob(existing.jobId());
+            String advice = writer == null || writer.state().hasEnded() || writer.id() == jobId
+                    ? "delete it with 'gangway topic delete', or choose another name"
+                    : "job " + writer.spec().name() + " writes it";
+            throw new AdminException(Kind.CONFLICT, "output topic " + name + " already exists; " + advice);
+        }
+        return TopicOperations.addTopic(
+                transaction, name, TopicKind.OUTPUT, spec.maxParallelism(), shards.outputShardIds(), jobId, schema);
+    }
+
+    /** The name is no valid topic name, so it never collides with a user's. */
+    private int createChangelog(int stageId) {
+        String name = spec.name() + ":" + jobId + ":changelog-" + stageId;
+        return TopicOperations.addTopic(
+                transaction, name, TopicKind.CHANGELOG, spec.maxParallelism(), shards.changelogShardIds(), jobId, null);
+    }
+}

@@ -1,0 +1,172 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.placement.SlotAllocator;
+import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.coordinator.scheduling.JobTransitions;
+import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.InvalidJobException;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.JobSpecValidator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the commands that change a job, and adds them to a transaction. A refusal is an {@link AdminException}. */
+final class JobOperations {
+    private final LeaderClock clock;
+    private final Membership membership;
+    private final Scheduler scheduler;
+    private final WorkerPool pool;
+
+    JobOperations(LeaderClock clock, Membership membership, Scheduler scheduler) {
+        this.clock = clock;
+        this.membership = membership;
+        this.scheduler = scheduler;
+        pool = new WorkerPool(membership);
+    }
+
+    static Job requireJob(Metadata metadata, String name) {
+        Job job = metadata.findJob(name);
+        if (job == null) {
+            throw new AdminException(Kind.NOT_FOUND, "job " + name + " does not exist");
+        }
+        return job;
+    }
+
+    /** Admission: the topics, the job and all of its slots are one command. */
+    void submitJob(Transaction transaction, JobSpec spec) {
+        Metadata metadata = transaction.getMetadata();
+        Job namesake = metadata.findJob(spec.name());
+        if (namesake != null && !namesake.state().hasEnded()) {
+            throw new AdminException(
+                    Kind.CONFLICT, "job name " + spec.name() + " is in use by a job that is " + namesake.state());
+        }
+        long jobId = metadata.getNextJobId();
+        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec);
+        requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
+        transaction.add(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
+        scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
+    }
+
+    void updateJob(Transaction transaction, JobSpec update) {
+        Metadata metadata = transaction.getMetadata();
+        Job job = requireUnendedJob(metadata, update.name());
+        JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
+        if (spec.equals(job.spec())) {
+            return;
+        }
+        JobDefinition definition = JobDefinitions.redefineJob(transaction, job, spec);
+        if (job.needsSlots()) {
+            requireCompleteMembership();
+            requireSlotsForUpdate(metadata, job, spec);
+        }
+        transaction.add(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
+        if (job.needsSlots()) {
+            scheduler.deployJob(
+                    transaction,
+                    job.id(),
+                    new Scheduler.Trigger(null, "updated", job.state().holdsSlots()));
+        }
+    }
+
+    void resumeJob(Transaction transaction, String name) {
+        Job job = requireUnendedJob(transaction.getMetadata(), name);
+        if (!job.needsSlots()) {
+            requireCompleteMembership();
+            requireFreeSlots(
+                    transaction.getMetadata(), job.spec(), SlotAllocator.countMinimumSlots(job.spec()), "at least ");
+            transaction.add(new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "resumed", null, null));
+            scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
+        }
+    }
+
+    void suspendJob(Transaction transaction, String name) {
+        Job job = requireUnendedJob(transaction.getMetadata(), name);
+        if (job.state() != JobState.SUSPENDED) {
+            JobTransitions.stopJob(transaction, job, JobState.SUSPENDED, "suspended by the operator");
+        }
+    }
+
+    void cancelJob(Transaction transaction, String name) {
+        if (requireJob(transaction.getMetadata(), name).state() != JobState.CANCELED) {
+            Job job = requireUnendedJob(transaction.getMetadata(), name);
+            JobTransitions.stopJob(transaction, job, JobState.CANCELED, "canceled by the operator");
+        }
+    }
+
+    /** Precedes {@link #submitJob} and {@link #updateJob}. */
+    static void validateSpec(@Nullable JobSpec spec) {
+        if (spec == null) {
+            throw new AdminException(Kind.INVALID, "spec is missing");
+        }
+        try {
+            JobSpecValidator.validateSpec(spec);
+        } catch (InvalidJobException e) {
+            throw new AdminException(Kind.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Job requireUnendedJob(Metadata metadata, String name) {
+        Job job = requireJob(metadata, name);
+        if (job.state().hasEnded()) {
+            throw new AdminException(Kind.CONFLICT, "job " + name + " is " + job.state());
+        }
+        return job;
+    }
+
+    /** An update that takes more slots needs all of them; no update may stop a job that runs. */
+    private void requireSlotsForUpdate(Metadata metadata, Job job, JobSpec spec) {
+        int addedSlots = SlotAllocator.countFullSlots(spec) - SlotAllocator.countFullSlots(job.spec());
+        if (addedSlots > 0) {
+            requireFreeSlots(metadata, spec, addedSlots, "another ");
+        }
+        TaskGroup group = job.findActiveGroup();
+        if (group != null && SlotAllocator.countMinimumSlots(spec) > group.countTasks()) {
+            int unusedSlots = WorkerSlots.countSlots(pool.listPreferredWorkers(metadata))
+                    - metadata.countUsedSlots().values().stream()
+                            .mapToInt(Integer::intValue)
+                            .sum();
+            int missingSlots = SlotAllocator.countMinimumSlots(spec) - group.countTasks();
+            if (missingSlots > unusedSlots) {
+                throw refuseForSlots(metadata, spec, "another " + missingSlots, Math.max(0, unusedSlots));
+            }
+        }
+    }
+
+    private void requireFreeSlots(Metadata metadata, JobSpec spec, int neededSlots, String qualifier) {
+        int freeSlots = pool.countFreeSlots(metadata);
+        if (neededSlots > freeSlots) {
+            requireCompleteMembership();
+            throw refuseForSlots(metadata, spec, qualifier + neededSlots, freeSlots);
+        }
+    }
+
+    private AdminException refuseForSlots(Metadata metadata, JobSpec spec, String neededSlots, int freeSlots) {
+        List<WorkerSlots> workers = pool.listPreferredWorkers(metadata);
+        int unusableCount = metadata.getWorkers().size() - workers.size();
+        return new AdminException(
+                Kind.REFUSED_FOR_SLOTS,
+                "job " + spec.name() + " needs " + neededSlots + " slots, but " + freeSlots
+                        + " are free (the cluster has "
+                        + WorkerSlots.countSlots(workers) + " slots, and admitted jobs need "
+                        + SlotAllocator.countNeededSlots(metadata.getJobs())
+                        + (unusableCount > 0 ? "; " + unusableCount + " workers are down, drained or excluded)" : ")"));
+    }
+
+    private void requireCompleteMembership() {
+        if (membership.isIncomplete()) {
+            throw new AdminException(Kind.UNAVAILABLE, "workers are still registering with a new active coordinator");
+        }
+    }
+}

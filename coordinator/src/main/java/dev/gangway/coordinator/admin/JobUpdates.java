@@ -1,0 +1,114 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The rules of {@code job update}: parallelism may change, and window stages may be added or removed. */
+final class JobUpdates {
+    private JobUpdates() {}
+
+    /** Returns {@code update} with the job's key group count and stage ids, or refuses it by field name. */
+    static JobSpec mergeUpdate(JobDefinition job, JobSpec update) {
+        JobSpec old = job.spec();
+        // A file that names no max_parallelism has a default that follows its parallelism.
+        if (update.maxParallelism() != JobSpec.computeDefaultMaxParallelism(update.parallelism())) {
+            requireEqual("max_parallelism", old, update, JobSpec::maxParallelism);
+        }
+        if (update.parallelism() > old.maxParallelism()) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    "parallelism=" + update.parallelism() + " exceeds the job's max_parallelism="
+                            + old.maxParallelism());
+        }
+        requireEqualSource(old.source(), update.source());
+        requireEqual("deduplicate", old, update, spec -> spec.deduplicate() == null);
+        if (old.deduplicate() != null && update.deduplicate() != null) {
+            requireEqualDeduplicate(old.deduplicate(), update.deduplicate());
+        }
+        requireEqual("exceptions.output", old, update, JobSpec::exceptionsTopic);
+        return new JobSpec(
+                old.name(),
+                update.parallelism(),
+                update.minParallelism(),
+                old.maxParallelism(),
+                old.source(),
+                old.deduplicate(),
+                mergeWindows(job, update.windows()),
+                old.exceptionsTopic());
+    }
+
+    private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
+        requireEqual("source.topic", old, update, JobSpec.Source::topic);
+        requireEqual("source.format", old, update, JobSpec.Source::format);
+        requireEqual(
+                "source.schema",
+                old,
+                update,
+                source -> Optional.ofNullable(source.schema()).map(AvroSchemas::parseSchema));
+        requireEqual("source.event_time", old, update, JobSpec.Source::eventTimeField);
+        requireEqual("source.max_out_of_orderness", old, update, JobSpec.Source::maxOutOfOrdernessMs);
+        requireEqual("source.max_clock_skew", old, update, JobSpec.Source::maxClockSkewMs);
+        requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
+        requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
+        requireEqual("source.mode", old, update, JobSpec.Source::mode);
+        requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
+    }
+
+    private static void requireEqualDeduplicate(JobSpec.Deduplicate old, JobSpec.Deduplicate update) {
+        requireEqual("deduplicate.key", old, update, JobSpec.Deduplicate::keyField);
+        requireEqual("deduplicate.retention", old, update, JobSpec.Deduplicate::retentionMs);
+        requireEqual("deduplicate.output", old, update, stage -> Optional.ofNullable(stage.outputTopic()));
+    }
+
+    private static List<JobSpec.Window> mergeWindows(JobDefinition job, List<JobSpec.Window> updates) {
+        List<JobSpec.Window> windows = new ArrayList<>();
+        int lastStageId = job.lastStageId();
+        for (JobSpec.Window update : updates) {
+            Optional<JobSpec.Window> old = job.spec().windows().stream()
+                    .filter(window -> window.outputTopic().equals(update.outputTopic()))
+                    .findFirst();
+            if (old.isPresent()) {
+                requireEqualWindow("windows[" + windows.size() + "].", old.get(), update);
+                windows.add(old.get());
+            } else if (++lastStageId > JobSpec.MAX_STAGE_ID) {
+                throw new AdminException(
+                        AdminError.Kind.INVALID,
+                        "windows: a job can have " + JobSpec.MAX_STAGE_ID + " stages in its lifetime");
+            } else {
+                windows.add(new JobSpec.Window(
+                        lastStageId,
+                        update.keyField(),
+                        update.sizesMs(),
+                        update.countFields(),
+                        update.slideMs(),
+                        update.emit(),
+                        update.outputTopic()));
+            }
+        }
+        return List.copyOf(windows);
+    }
+
+    private static void requireEqualWindow(String prefix, JobSpec.Window old, JobSpec.Window update) {
+        requireEqual(prefix + "key", old, update, JobSpec.Window::keyField);
+        requireEqual(prefix + "sizes", old, update, window -> List.of(window.sizesMs(), window.countFields()));
+        requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
+        requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
+    }
+
+    private static <T> void requireEqual(String field, T old, T update, Function<T, Object> accessor) {
+        if (!accessor.apply(old).equals(accessor.apply(update))) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    field
+                            + " cannot be updated; an update may change parallelism and min_parallelism, and add or remove"
+                            + " entries of windows");
+        }
+    }
+}

@@ -1,0 +1,256 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.MovePlanner;
+import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The administrative commands during one leader term. A refusal is thrown rather than returned as a failed future.
+ *
+ * <p>Thread ownership: the coordinator's event loop. {@link DispatchingAdminService} is the entry for other threads.
+ */
+public final class LeaderAdminService implements AdminService {
+    private static final int MAX_REQUEST_ID_LENGTH = 64;
+    private static final long POLL_INTERVAL_MS = 20;
+
+    private final MetadataStore store;
+    private final CoordinatorGroup coordinators;
+    private final PendingResults pendingResults;
+    private final JobOperations jobOperations;
+    private final NodeOperations nodeOperations;
+    private final JobStatusReader jobReader;
+    private final ClusterStatusReader clusterReader;
+
+    public LeaderAdminService(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            JobExecutor executor,
+            Scheduler scheduler,
+            MovePlanner movePlanner,
+            CoordinatorGroup coordinators) {
+        this.store = store;
+        this.coordinators = coordinators;
+        pendingResults = new PendingResults(clock);
+        jobOperations = new JobOperations(clock, membership, scheduler);
+        nodeOperations = new NodeOperations(membership, coordinators);
+        jobReader = new JobStatusReader(executor, movePlanner);
+        clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
+        clock.repeat(POLL_INTERVAL_MS, pendingResults::pollResults);
+    }
+
+    /** Ends the term. */
+    public void failPendingCommands(AdminException failure) {
+        pendingResults.failAll(failure);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return CompletableFuture.completedFuture(clusterReader.describeCluster());
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
+        JobOperations.validateSpec(request.spec());
+        return execute(
+                request,
+                transaction -> jobOperations.submitJob(transaction, request.spec()),
+                () -> findStartedJob(request.spec().name()));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
+        JobOperations.validateSpec(request.spec());
+        return execute(
+                request,
+                transaction -> jobOperations.updateJob(transaction, request.spec()),
+                () -> Optional.of(describeJob(request.spec().name()))
+                        .filter(job -> job.state() != JobState.RECOVERING));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
+        return execute(
+                request,
+                transaction -> jobOperations.cancelJob(transaction, request.name()),
+                () -> Optional.of(describeJob(request.name())));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
+        return execute(
+                request,
+                transaction -> jobOperations.suspendJob(transaction, request.name()),
+                () -> Optional.of(describeJob(request.name())));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
+        return execute(
+                request,
+                transaction -> jobOperations.resumeJob(transaction, request.name()),
+                () -> findStartedJob(request.name()));
+    }
+
+    @Override
+    public CompletableFuture<JobStatus> getJobStatus(String name) {
+        return CompletableFuture.completedFuture(describeJob(name));
+    }
+
+    @Override
+    public CompletableFuture<List<JobStatus>> listJobs() {
+        return CompletableFuture.completedFuture(store.getCommitted().getJobs().stream()
+                .map(jobReader::describeJob)
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
+        return execute(
+                request,
+                transaction -> TopicOperations.createInputTopic(transaction, request),
+                () -> Optional.of(readTopic(request.name()))
+                        .filter(topic -> topic.shards().stream().allMatch(ShardStatus::available)));
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
+        return execute(
+                request,
+                transaction -> TopicOperations.alterTopic(transaction, request),
+                () -> Optional.of(readTopic(request.name())));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
+        return execute(
+                        request,
+                        transaction -> TopicOperations.deleteTopic(transaction, request.name()),
+                        () -> Optional.of(request))
+                .thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<TopicStatus> describeTopic(String name) {
+        return CompletableFuture.completedFuture(readTopic(name));
+    }
+
+    @Override
+    public CompletableFuture<List<TopicStatus>> listTopics() {
+        return CompletableFuture.completedFuture(store.getCommitted().getTopics().stream()
+                .filter(topic -> topic.info().kind() != TopicKind.CHANGELOG)
+                .map(clusterReader::describeTopic)
+                .sorted(Comparator.comparing(TopicStatus::name))
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<TopicSchema> getTopicSchema(String name) {
+        TopicSchema schema =
+                TopicOperations.requireTopic(store.getCommitted(), name).schema();
+        if (schema == null) {
+            throw new AdminException(
+                    Kind.NOT_FOUND, "topic " + name + " has no declared schema, and no job has read it");
+        }
+        return CompletableFuture.completedFuture(schema);
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
+        if (coordinators.localId().equals(request.nodeId())) {
+            NodeStatus status = clusterReader.describeNode(request.nodeId());
+            coordinators.log().transferLeadership();
+            return CompletableFuture.completedFuture(status);
+        }
+        return changeNode(
+                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.DRAINED));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
+        return changeNode(
+                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.ACTIVE));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> removeNode(AdminRequest.ChangeNode request) {
+        return changeNode(
+                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.REMOVED));
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
+        return changeNode(request, transaction -> nodeOperations.abandonReplicas(transaction, request.nodeId()));
+    }
+
+    private CompletableFuture<NodeStatus> changeNode(AdminRequest.ChangeNode request, Consumer<Transaction> decision) {
+        if (request.nodeId() == null) {
+            throw new AdminException(Kind.INVALID, "node_id is missing");
+        }
+        return execute(request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
+    }
+
+    /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
+    private <T> CompletableFuture<T> execute(
+            AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
+        String requestId = request.requestId();
+        if (requestId == null || requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
+            throw new AdminException(
+                    Kind.INVALID, "request_id must have 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+        }
+        if (store.isBacklogged() || pendingResults.isFull()) {
+            throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
+        }
+        if (!store.getProposed().hasRequest(requestId)) {
+            Transaction transaction = store.beginTransaction();
+            decision.accept(transaction);
+            transaction.add(new Change.RecordRequest(requestId));
+            store.propose(transaction.getChanges(), pendingResults::pollResults);
+        }
+        return pendingResults.awaitResult(
+                () -> store.getCommitted().hasRequest(requestId) ? result.get() : Optional.empty());
+    }
+
+    private Optional<JobStatus> findStartedJob(String name) {
+        JobStatus job = describeJob(name);
+        return switch (job.state()) {
+            case RUNNING, FINISHED -> Optional.of(job);
+            case RECOVERING -> Optional.empty();
+            case WAITING_FOR_SLOTS, SUSPENDED, FAILED, CANCELED ->
+                throw new AdminException(Kind.JOB_FAILED, "job " + name + " is " + job.state() + ": " + job.reason());
+        };
+    }
+
+    private JobStatus describeJob(String name) {
+        return jobReader.describeJob(JobOperations.requireJob(store.getCommitted(), name));
+    }
+
+    private TopicStatus readTopic(String name) {
+        return clusterReader.describeTopic(TopicOperations.requireTopic(store.getCommitted(), name));
+    }
+}

@@ -1,0 +1,87 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.metadata.WorkerRecord;
+import dev.gangway.coordinator.shard.ShardChanges;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Validates the commands that change a node, and adds them to a transaction. A refusal is an {@link AdminException}. */
+final class NodeOperations {
+    private final Membership membership;
+    private final CoordinatorGroup coordinators;
+
+    NodeOperations(Membership membership, CoordinatorGroup coordinators) {
+        this.membership = membership;
+        this.coordinators = coordinators;
+    }
+
+    void changeMode(Transaction transaction, String nodeId, NodeMode mode) {
+        Metadata metadata = transaction.getMetadata();
+        WorkerRecord worker = metadata.findWorker(nodeId);
+        LogNodeRecord logNode = metadata.findLogNode(nodeId);
+        if (worker != null) {
+            transaction.add(new Change.PutWorker(worker.withMode(mode)));
+        } else if (logNode != null) {
+            if (mode == NodeMode.REMOVED) {
+                requireSpareNodes(metadata, nodeId);
+            }
+            transaction.add(new Change.PutLogNode(logNode.withMode(mode)));
+        } else if (!coordinators.addresses().containsKey(nodeId)) {
+            throw new AdminException(Kind.NOT_FOUND, "node " + nodeId + " does not exist");
+        } else if (mode == NodeMode.REMOVED) {
+            throw new AdminException(
+                    Kind.INVALID, "coordinator " + nodeId + " cannot be removed; replace it under the same id");
+        }
+        if (mode == NodeMode.ACTIVE) {
+            membership.getExclusions().clearFaults(nodeId);
+        }
+    }
+
+    void abandonReplicas(Transaction transaction, String nodeId) {
+        Metadata metadata = transaction.getMetadata();
+        if (metadata.findLogNode(nodeId) == null) {
+            throw new AdminException(Kind.NOT_FOUND, "log node " + nodeId + " does not exist");
+        }
+        if (membership.findLiveLogNode(nodeId) != null) {
+            throw new AdminException(Kind.CONFLICT, "log node " + nodeId + " is alive");
+        }
+        if (membership.isAwaited(nodeId)) {
+            throw new AdminException(Kind.UNAVAILABLE, "log node " + nodeId + " may still register");
+        }
+        for (ShardInfo shard : List.copyOf(metadata.getShards())) {
+            if (!shard.replicas().contains(nodeId) || shard.abandonedReplicas().contains(nodeId)) {
+                continue;
+            }
+            List<String> abandoned = new ArrayList<>(shard.abandonedReplicas());
+            abandoned.add(nodeId);
+            if (abandoned.containsAll(shard.replicas())) {
+                throw new AdminException(
+                        Kind.CONFLICT, "log node " + nodeId + " has the last replica of shard " + shard.id());
+            }
+            transaction.add(new Change.PutShard(ShardChanges.setAbandonedReplicas(shard, abandoned)));
+        }
+    }
+
+    private static void requireSpareNodes(Metadata metadata, String nodeId) {
+        for (ShardInfo shard : metadata.getShards()) {
+            boolean hasSpare = metadata.getLogNodes().stream()
+                    .anyMatch(node ->
+                            node.mode() != NodeMode.REMOVED && !shard.replicas().contains(node.id()));
+            if (shard.replicas().contains(nodeId) && !hasSpare) {
+                throw new AdminException(
+                        Kind.CONFLICT,
+                        "no other log node can take the replica of shard " + shard.id()
+                                + "; start a new log node first");
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The administrative commands that wait for a commit, or for a job or topic to become ready. */
+final class PendingResults {
+    private static final int MAX_PENDING_COUNT = 256;
+    private static final long TIMEOUT_MS = 120_000;
+
+    private record Pending<T>(CompletableFuture<T> future, Supplier<Optional<T>> result, long deadlineMs) {}
+
+    private final LeaderClock clock;
+    private final List<Pending<?>> pending = new ArrayList<>();
+
+    PendingResults(LeaderClock clock) {
+        this.clock = clock;
+    }
+
+    boolean isFull() {
+        return pending.size() >= MAX_PENDING_COUNT;
+    }
+
+    /** Completes the future when {@code result} is present or throws an {@link AdminException}. */
+    <T> CompletableFuture<T> awaitResult(Supplier<Optional<T>> result) {
+        Pending<T> entry = new Pending<>(new CompletableFuture<>(), result, clock.getTimeMs() + TIMEOUT_MS);
+        if (!tryComplete(entry)) {
+            pending.add(entry);
+        }
+        return entry.future();
+    }
+
+    void pollResults() {
+        pending.removeIf(this::tryComplete);
+    }
+
+    void failAll(AdminException failure) {
+        pending.forEach(entry -> entry.future().completeExceptionally(failure));
+        pending.clear();
+    }
+
+    private <T> boolean tryComplete(Pending<T> entry) {
+        try {
+            Optional<T> result = entry.result().get();
+            if (result.isPresent()) {
+                entry.future().complete(result.get());
+            } else if (clock.getTimeMs() >= entry.deadlineMs()) {
+                throw new AdminException(
+                        AdminError.Kind.UNAVAILABLE, "the command has not taken effect within " + TIMEOUT_MS + " ms");
+            }
+        } catch (AdminException e) {
+            entry.future().completeExceptionally(e);
+        }
+        return entry.future().isDone();
+    }
+}

@@ -1,0 +1,267 @@
+package dev.gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deploys one attempt and drives its epochs.
+ *
+ * <ol>
+ *   <li>Send {@code Prepare} to every worker. When all have answered, send {@code Start}.
+ *   <li>Send {@code CloseEpoch} at a fixed rate, while the number of uncommitted epochs permits.
+ *   <li>When every member has reported an epoch, propose its commit at once. The attempt's first commit also waits until
+ *       every shard of the job has replicated the attempt's fence.
+ * </ol>
+ *
+ * <p>A new leader creates a driver for the running attempt. Workers repeat their reports when they register, and the
+ * driver repeats its commands, so it continues where the former leader stopped.
+ */
+public final class AttemptDriver {
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final ShardHealth health;
+    private final Consumer<Change.CommitEpoch> committer;
+    private final Deployment deployment;
+    private final TaskGroup group;
+    private final Map<String, Long> incarnations = new LinkedHashMap<>();
+    private final Set<String> unpreparedWorkers = new LinkedHashSet<>();
+    private final Set<Integer> unfencedShardIds = new TreeSet<>();
+    private final EpochCollector collector;
+    private final AttemptMetrics metrics;
+    private final long intervalNs;
+    private long committedEpoch;
+    private long closedEpoch;
+    private long nextCloseNs;
+    private boolean closeOverdue;
+    private boolean committedSinceCheck;
+    private boolean stopped;
+
+    AttemptDriver(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            Job job,
+            long epochIntervalMs,
+            Consumer<Change.CommitEpoch> committer) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.committer = committer;
+        health = new ShardHealth(membership);
+        group = requireNonNull(job.findActiveGroup());
+        deployment = Deployments.buildDeployment(
+                job, epochIntervalMs, store.getCommitted().getTopologyVersion());
+        group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
+        collector = new EpochCollector(job, group.members().size());
+        metrics = new AttemptMetrics(clock, deployment);
+        intervalNs = TimeUnit.MILLISECONDS.toNanos(epochIntervalMs);
+        committedEpoch = job.committed().epoch();
+        closedEpoch = committedEpoch;
+        if (job.state() == JobState.RECOVERING) {
+            unpreparedWorkers.addAll(incarnations.keySet());
+            unfencedShardIds.addAll(job.definition().listShardIds());
+        }
+    }
+
+    public long getAttempt() {
+        return deployment.attempt();
+    }
+
+    public TaskGroup getGroup() {
+        return group;
+    }
+
+    public AttemptMetrics getMetrics() {
+        return metrics;
+    }
+
+    /** Whether every worker has prepared, and so has been told to start. */
+    public boolean isStarted() {
+        return unpreparedWorkers.isEmpty();
+    }
+
+    public Set<String> getUnpreparedWorkers() {
+        return Collections.unmodifiableSet(unpreparedWorkers);
+    }
+
+    public Set<Integer> getUnfencedShardIds() {
+        return Collections.unmodifiableSet(unfencedShardIds);
+    }
+
+    /** The deployment with the job's last commit as its base. */
+    public Deployment buildCurrentDeployment() {
+        Metadata metadata = store.getCommitted();
+        return Deployments.buildDeployment(
+                metadata.getJob(deployment.jobId()), deployment.epochIntervalMs(), metadata.getTopologyVersion());
+    }
+
+    /** Whether this process of the worker has tasks of the attempt. */
+    public boolean hasWorker(Session session) {
+        Long incarnation = incarnations.get(session.getNodeId());
+        return incarnation != null && incarnation == session.getIncarnation();
+    }
+
+    /** The open sessions of the group's workers. */
+    public List<WorkerSession> listSessions() {
+        return membership.getWorkers().stream().filter(this::hasWorker).toList();
+    }
+
+    long getJobId() {
+        return deployment.jobId();
+    }
+
+    Set<String> getWorkerIds() {
+        return incarnations.keySet();
+    }
+
+    EpochCollector getCollector() {
+        return collector;
+    }
+
+    /** Whether members owe reports, rather than wait for this coordinator. */
+    boolean isWaitingForReports() {
+        return closedEpoch > collector.getCompleteEpoch();
+    }
+
+    boolean isMember(Session session, int memberIndex) {
+        return memberIndex >= 0
+                && memberIndex < group.members().size()
+                && group.members().get(memberIndex).workerId().equals(session.getNodeId());
+    }
+
+    void start() {
+        instructWorkers(listSessions());
+        if (isStarted()) {
+            startEpochs();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Sends what the attempt expects of these workers now. */
+    void instructWorkers(List<WorkerSession> sessions) {
+        for (WorkerSession session : sessions) {
+            Map<Long, WorkerSession.HeldAttempt> held = session.getHeldAttempts();
+            held.values().removeIf(attempt -> attempt.jobId() == deployment.jobId());
+            held.put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
+        }
+        if (isStarted()) {
+            Session.broadcast(sessions, new CoordinatorMessage.Start(getAttempt()));
+            Session.broadcast(sessions, new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
+        } else {
+            Session.broadcast(sessions, new CoordinatorMessage.Prepare(deployment));
+        }
+    }
+
+    void handlePrepared(Session session) {
+        if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
+            Session.broadcast(listSessions(), new CoordinatorMessage.Start(getAttempt()));
+            startEpochs();
+        }
+    }
+
+    /** Returns the invariant that {@code report} violates, or null. */
+    @Nullable
+    String handleReport(Session session, NodeMessage.EpochPrepared report) {
+        if (!isMember(session, report.memberIndex())) {
+            return "memberIndex=" + report.memberIndex() + " is not on this worker";
+        }
+        long completeEpoch = collector.getCompleteEpoch();
+        String violation = collector.addReport(report);
+        if (violation == null) {
+            // A former leader may have closed the epoch.
+            closedEpoch = Math.max(closedEpoch, report.epoch());
+            handlePrepared(session);
+        }
+        if (collector.getCompleteEpoch() > completeEpoch) {
+            metrics.recordLastReporter(report.memberIndex());
+            commitCompleteEpoch();
+        }
+        return violation;
+    }
+
+    /** Called after each report that completes an epoch, and after each heartbeat of a log node. */
+    void commitCompleteEpoch() {
+        unfencedShardIds.removeIf(this::isFenced);
+        if (!stopped && unfencedShardIds.isEmpty() && collector.hasCommit()) {
+            committer.accept(collector.takeCommit(clock.getWallClockMs()));
+        }
+    }
+
+    void handleCommit(Job job) {
+        committedEpoch = job.committed().epoch();
+        committedSinceCheck = true;
+        metrics.recordCommit(job);
+        if (closeOverdue) {
+            closeNextEpoch();
+        }
+    }
+
+    /** Returns whether an epoch was committed since the last call. */
+    boolean resetCommitFlag() {
+        boolean committed = committedSinceCheck;
+        committedSinceCheck = false;
+        return committed;
+    }
+
+    private boolean isFenced(int shardId) {
+        ShardReport report = health.findServingReport(store.getCommitted().getShard(shardId));
+        return report != null && report.fencedAttempt() == getAttempt();
+    }
+
+    private void startEpochs() {
+        nextCloseNs = clock.getNanoTime();
+        handleEpochTimer();
+    }
+
+    private void handleEpochTimer() {
+        if (stopped) {
+            return;
+        }
+        closeNextEpoch();
+        long nowNs = clock.getNanoTime();
+        nextCloseNs += intervalNs;
+        if (nextCloseNs - nowNs < intervalNs / 2) {
+            nextCloseNs = nowNs + intervalNs;
+        }
+        clock.scheduleNs(nextCloseNs - nowNs, this::handleEpochTimer);
+    }
+
+    private void closeNextEpoch() {
+        closeOverdue = closedEpoch - committedEpoch >= CloseEpoch.MAX_UNCOMMITTED_EPOCHS;
+        if (!closeOverdue && !stopped) {
+            closedEpoch++;
+            metrics.recordClose(closedEpoch);
+            Session.broadcast(listSessions(), new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
+        }
+    }
+}

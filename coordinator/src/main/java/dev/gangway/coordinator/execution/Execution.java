@@ -1,0 +1,197 @@
+package dev.gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt with tasks: its {@link AttemptDriver}, and the decision that it has failed. */
+public final class Execution {
+    private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
+    /** Peers of a killed worker may report it before its own connection closes, and that close names the cause. */
+    private static final long REPORT_DELAY_MS = 30;
+
+    private static final long MAX_REPORT_DELAY_MS = 5_000;
+    /** An attempt that fails sooner counts towards the restart backoff. */
+    private static final long STABLE_PERIOD_MS = 10_000;
+
+    private static final int MAX_REASON_LENGTH = 1_000;
+
+    private final LeaderClock clock;
+    private final Membership membership;
+    private final AttemptDriver driver;
+    private final StallMonitor monitor;
+    private final Runnable failureListener;
+    private final long startMs;
+    private final int earlierErrorCount;
+    private final Tally suspects = new Tally();
+    private @Nullable String reportedError;
+    private @Nullable AttemptFailure failure;
+    private boolean stopped;
+
+    /** {@code earlierErrorCount} is the {@link #countConsecutiveErrors} of the job's previous execution. */
+    Execution(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            AttemptDriver driver,
+            int earlierErrorCount,
+            Runnable failureListener) {
+        this.clock = clock;
+        this.membership = membership;
+        this.driver = driver;
+        this.earlierErrorCount = earlierErrorCount;
+        this.failureListener = failureListener;
+        monitor = new StallMonitor(clock, store, membership, driver);
+        startMs = clock.getTimeMs();
+    }
+
+    public AttemptDriver getDriver() {
+        return driver;
+    }
+
+    /** Non-null once the attempt must be replaced. */
+    public @Nullable AttemptFailure getFailure() {
+        return failure;
+    }
+
+    /** The failure's cause, or the error that will end the attempt after its backoff. */
+    public @Nullable String findError() {
+        return failure != null ? failure.cause() : reportedError;
+    }
+
+    public long getAgeMs() {
+        return clock.getTimeMs() - startMs;
+    }
+
+    public long countRestoringMembers() {
+        return monitor.countRestoringMembers();
+    }
+
+    int countConsecutiveErrors() {
+        return reportedError == null || getAgeMs() > STABLE_PERIOD_MS ? 0 : Math.min(earlierErrorCount + 1, 16);
+    }
+
+    void start() {
+        for (String workerId : driver.getWorkerIds()) {
+            WorkerSession session = membership.findLiveWorker(workerId);
+            if (session == null ? !membership.isAwaited(workerId) : !driver.hasWorker(session)) {
+                fail(new AttemptFailure(workerId, "worker " + workerId + " was lost during deployment", false));
+                return;
+            }
+        }
+        driver.start();
+    }
+
+    void stop() {
+        stopped = true;
+        driver.stop();
+    }
+
+    void checkProgress() {
+        AttemptFailure stall = findError() == null ? monitor.checkProgress() : null;
+        if (stall != null) {
+            fail(stall);
+        }
+    }
+
+    void handleRegistration(WorkerSession session) {
+        String workerId = session.getNodeId();
+        if (!driver.getWorkerIds().contains(workerId) || failure != null) {
+            return;
+        }
+        if (!driver.hasWorker(session)) {
+            fail(new AttemptFailure(workerId, "worker " + workerId + " restarted", false));
+        } else if (driver.isStarted() && !session.getHeldAttempts().containsKey(driver.getAttempt())) {
+            fail(new AttemptFailure(workerId, "worker " + workerId + " no longer has its tasks", false));
+        } else {
+            driver.instructWorkers(List.of(session));
+        }
+    }
+
+    void handleLoss(List<String> nodeIds, String cause) {
+        List<String> lost =
+                nodeIds.stream().filter(driver.getWorkerIds()::contains).toList();
+        if (lost.isEmpty() || failure != null) {
+            return;
+        }
+        String subject = "worker " + lost.get(0) + (lost.size() > 1 ? ", like " + (lost.size() - 1) + " others," : "");
+        // The loss of many workers at once says nothing about each of them.
+        if (lost.size() == 1 || 4 * lost.size() <= driver.getWorkerIds().size()) {
+            lost.forEach(id -> membership.getExclusions().recordFault(id, Exclusions.Fault.LOST, "keeps failing"));
+        }
+        fail(new AttemptFailure(lost.get(0), subject + " " + cause, false));
+    }
+
+    void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {
+        if (driver.isMember(session, progress.memberIndex())) {
+            monitor.recordProgress(progress);
+            if (progress.metrics() != null) {
+                driver.getMetrics().recordMetrics(progress.memberIndex(), progress.metrics());
+            }
+        }
+    }
+
+    void handleReport(WorkerSession session, NodeMessage.AttemptReport report) {
+        if (report instanceof NodeMessage.AttemptFailed error) {
+            handleError(session.getNodeId(), error);
+        } else if (failure != null) {
+            return;
+        } else if (report instanceof NodeMessage.EpochPrepared epoch) {
+            String violation = driver.handleReport(session, epoch);
+            if (violation != null) {
+                LOG.error("Invalid report of worker {}: {}", session.getNodeId(), violation);
+                driver.stop();
+                handleError(
+                        session.getNodeId(), new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
+            }
+        } else {
+            driver.handlePrepared(session);
+        }
+    }
+
+    private void handleError(String workerId, NodeMessage.AttemptFailed error) {
+        String reason = error.reason().substring(0, Math.min(error.reason().length(), MAX_REASON_LENGTH));
+        String cause = "worker " + workerId + ": " + reason;
+        if (error.fatal()) {
+            fail(new AttemptFailure(workerId, cause, true));
+            return;
+        }
+        suspects.addVotes(workerId, 1);
+        String peer = error.peer();
+        if (peer != null && driver.getWorkerIds().contains(peer)) {
+            suspects.addVotes(peer, 1.5);
+            membership.stopAwaiting(peer, "lost its connection to " + workerId);
+        }
+        if (reportedError == null) {
+            reportedError = cause;
+            int doublingCount = getAgeMs() > STABLE_PERIOD_MS ? 0 : earlierErrorCount;
+            clock.scheduleMs(
+                    Math.min(MAX_REPORT_DELAY_MS, REPORT_DELAY_MS << doublingCount), () -> blameSuspect(cause));
+        }
+    }
+
+    private void blameSuspect(String cause) {
+        if (failure == null && !stopped) {
+            String workerId = requireNonNull(suspects.findLeader());
+            membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
+            fail(new AttemptFailure(workerId, cause, false));
+        }
+    }
+
+    private void fail(AttemptFailure newFailure) {
+        if (failure == null || (newFailure.fatal() && !failure.fatal())) {
+            failure = newFailure;
+            driver.stop();
+            failureListener.run();
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one {@link Execution} for each committed attempt with tasks, and routes the nodes' messages to it. */
+public final class JobExecutor {
+    private static final long PUBLICATION_INTERVAL_MS = 100;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final long fixedEpochIntervalMs;
+    private final Runnable failureListener;
+    private final OutputVisibility visibility;
+    private final Map<Long, Execution> executionsByJobId = new TreeMap<>();
+
+    /**
+     * Creates an executor with no executions.
+     *
+     * @param fixedEpochIntervalMs 0 lets the size of each group decide
+     * @param failureListener runs when an execution has failed; it must not call back synchronously
+     */
+    public JobExecutor(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            long fixedEpochIntervalMs,
+            Runnable failureListener) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.fixedEpochIntervalMs = fixedEpochIntervalMs;
+        this.failureListener = failureListener;
+        visibility = new OutputVisibility(store, new ShardHealth(membership));
+        clock.repeat(
+                StallMonitor.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
+        clock.repeat(PUBLICATION_INTERVAL_MS, this::publishWatermarks);
+    }
+
+    /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */
+    public @Nullable Execution findExecution(Job job) {
+        Execution execution = executionsByJobId.get(job.id());
+        return execution != null
+                        && execution.getDriver().getAttempt() == job.attempt().number()
+                ? execution
+                : null;
+    }
+
+    /** Starts and stops executions to match the committed attempts. */
+    public void reconcileExecutions() {
+        for (Job job : store.getCommitted().getJobs()) {
+            if (findExecution(job) != null) {
+                continue;
+            }
+            Execution previous = executionsByJobId.remove(job.id());
+            if (previous != null) {
+                previous.stop();
+            }
+            if (job.state().holdsSlots()) {
+                startExecution(job, previous == null ? 0 : previous.countConsecutiveErrors());
+            }
+        }
+    }
+
+    public void handleRegistration(WorkerSession session) {
+        executionsByJobId.values().forEach(execution -> execution.handleRegistration(session));
+    }
+
+    public void handleLoss(List<String> nodeIds, String cause) {
+        executionsByJobId.values().forEach(execution -> execution.handleLoss(nodeIds, cause));
+    }
+
+    public void handleWorkerMessage(WorkerSession session, NodeMessage message) {
+        if (message instanceof NodeMessage.AttemptReport report) {
+            Execution execution = findExecution(session, report.attempt());
+            if (execution != null) {
+                execution.handleReport(session, report);
+            }
+        } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
+            for (NodeMessage.MemberProgress progress : heartbeat.members()) {
+                Execution execution = findExecution(session, progress.attempt());
+                if (execution != null) {
+                    execution.handleProgress(session, progress);
+                }
+            }
+        }
+    }
+
+    /** A heartbeat may report the fence that a first commit waits for. */
+    public void handleLogHeartbeat() {
+        executionsByJobId.values().forEach(execution -> execution.getDriver().commitCompleteEpoch());
+    }
+
+    public void handleCommit(Job job) {
+        Execution execution = findExecution(job);
+        if (execution != null) {
+            execution.getDriver().handleCommit(job);
+        }
+    }
+
+    private @Nullable Execution findExecution(WorkerSession session, long attempt) {
+        for (Execution execution : executionsByJobId.values()) {
+            if (execution.getDriver().getAttempt() == attempt
+                    && execution.getDriver().hasWorker(session)) {
+                return execution;
+            }
+        }
+        return null;
+    }
+
+    private void startExecution(Job job, int earlierErrorCount) {
+        int memberCount = requireNonNull(job.findActiveGroup()).members().size();
+        long intervalMs =
+                fixedEpochIntervalMs > 0 ? fixedEpochIntervalMs : Deployments.chooseEpochIntervalMs(memberCount);
+        AttemptDriver driver = new AttemptDriver(clock, store, membership, job, intervalMs, this::proposeCommit);
+        Execution execution = new Execution(clock, store, membership, driver, earlierErrorCount, failureListener);
+        executionsByJobId.put(job.id(), execution);
+        execution.start();
+    }
+
+    /** The visible watermark travels with a commit, so that it costs no entry of its own. */
+    private void proposeCommit(Change.CommitEpoch commit) {
+        Job job = store.getProposed().findJob(commit.jobId());
+        if (job != null && job.attempt().number() == commit.attempt()) {
+            Change publication = visibility.findPublication(commit.jobId());
+            store.propose(publication == null ? List.of(commit) : List.of(commit, publication));
+        }
+    }
+
+    /** Publishes for the jobs that have not committed since the last call. */
+    private void publishWatermarks() {
+        visibility.forgetDeletedJobs();
+        List<Change> changes = new ArrayList<>();
+        for (Job job : store.getCommitted().getJobs()) {
+            Execution execution = findExecution(job);
+            if (execution == null || !execution.getDriver().resetCommitFlag()) {
+                Change publication = visibility.findPublication(job.id());
+                if (publication != null) {
+                    changes.add(publication);
+                }
+            }
+        }
+        store.propose(changes);
+    }
+}

@@ -1,0 +1,240 @@
+package dev.gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.control.NodeMessage.MemberProgress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the live node that blocks or slows an attempt, from what its members say they wait for.
+ *
+ * <p>Every member soon waits for a blocked one, so the culprit is a member that waits for nobody, or else the worker that
+ * the most members wait for. Nothing is blamed while the log or this coordinator is the cause.
+ */
+final class StallMonitor {
+    static final long CHECK_INTERVAL_MS = 250;
+
+    private static final long PREPARE_TIMEOUT_MS = 15_000;
+    private static final long STALL_TIMEOUT_MS = 3_000;
+    /** The first epochs of an attempt may run on cold code. */
+    private static final long FIRST_EPOCH_TIMEOUT_MS = 15_000;
+
+    private static final long RESTORE_TIMEOUT_MS = 60_000;
+    private static final long LOG_WAIT_TIMEOUT_MS = 2_500;
+    private static final long SHARD_STALL_MS = 500;
+    private static final long SLOW_COMMIT_MS = 200;
+    private static final int SLOW_SAMPLE_COUNT = 40;
+    private static final double SLOW_SAMPLE_SHARE = 0.7;
+    private static final double IDLE_BUSY_RATIO = 0.3;
+    private static final double SATURATED_BUSY_RATIO = 0.8;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final ShardHealth health;
+    private final AttemptDriver driver;
+    private final Map<Integer, MemberProgress> progressByMember = new TreeMap<>();
+    private final long firstEpoch;
+    private long completeEpoch;
+    private long lastProgressMs;
+    private long logHealthySinceMs;
+    private Tally slowVotes = new Tally();
+    private int slowSampleCount;
+
+    StallMonitor(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.driver = driver;
+        health = new ShardHealth(membership);
+        firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
+        completeEpoch = driver.getCollector().getCompleteEpoch();
+        lastProgressMs = clock.getTimeMs();
+        logHealthySinceMs = lastProgressMs;
+    }
+
+    void recordProgress(MemberProgress progress) {
+        progressByMember.put(progress.memberIndex(), progress);
+    }
+
+    long countRestoringMembers() {
+        return progressByMember.values().stream()
+                .filter(MemberProgress::restoring)
+                .count();
+    }
+
+    /** Excludes a node that blocks or slows the attempt. Returns a failure if the attempt must restart for that. */
+    @Nullable
+    AttemptFailure checkProgress() {
+        long nowMs = clock.getTimeMs();
+        if (membership.isIncomplete() || !isLogHealthy()) {
+            logHealthySinceMs = nowMs;
+        }
+        if (driver.getCollector().getCompleteEpoch() > completeEpoch
+                || (driver.isStarted() && !driver.isWaitingForReports())) {
+            completeEpoch = driver.getCollector().getCompleteEpoch();
+            lastProgressMs = nowMs;
+        }
+        if (!driver.isStarted()) {
+            return nowMs - lastProgressMs < PREPARE_TIMEOUT_MS || membership.isIncomplete()
+                    ? null
+                    : blameWorker(
+                            driver.getUnpreparedWorkers().iterator().next(),
+                            "did not prepare within " + PREPARE_TIMEOUT_MS + " ms");
+        }
+        List<MemberProgress> waitingForLog = progressByMember.values().stream()
+                .filter(progress -> progress.stalledMs() >= LOG_WAIT_TIMEOUT_MS
+                        && progress.waitingFor().stream().anyMatch(this::isLogNode))
+                .toList();
+        if (!waitingForLog.isEmpty()) {
+            return nowMs - logHealthySinceMs >= LOG_WAIT_TIMEOUT_MS ? blameLogWait(waitingForLog) : null;
+        }
+        long stallMs = nowMs - Math.max(lastProgressMs, logHealthySinceMs);
+        if (stallMs >= findStallTimeoutMs()) {
+            String workerId = findBlockingWorker();
+            return workerId == null
+                    ? null
+                    : blameWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
+        }
+        sampleSlowWorker(nowMs);
+        return null;
+    }
+
+    private long findStallTimeoutMs() {
+        if (progressByMember.values().stream()
+                .anyMatch(progress -> progress.restoring() && progress.stalledMs() < STALL_TIMEOUT_MS)) {
+            return Long.MAX_VALUE;
+        }
+        if (countRestoringMembers() > 0 && completeEpoch < firstEpoch) {
+            return RESTORE_TIMEOUT_MS;
+        }
+        long timeoutMs = completeEpoch < firstEpoch ? FIRST_EPOCH_TIMEOUT_MS : STALL_TIMEOUT_MS;
+        return Math.max(timeoutMs, 3 * membership.getTimeoutMs());
+    }
+
+    private boolean isLogHealthy() {
+        Metadata metadata = store.getCommitted();
+        JobDefinition job = metadata.getJob(driver.getJobId()).definition();
+        return Stream.concat(
+                        job.listShardIds().stream(), metadata.getTopic(job.inputTopicId()).info().shardIds().stream())
+                .map(shardId -> health.findServingReport(metadata.getShard(shardId)))
+                .allMatch(report -> report != null && report.stalledMs() < SHARD_STALL_MS);
+    }
+
+    /**
+     * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker that
+     * then cannot reach the next leader either is itself the cause.
+     */
+    private @Nullable AttemptFailure blameLogWait(List<MemberProgress> waiting) {
+        Tally logNodes = new Tally();
+        Tally workers = new Tally();
+        for (MemberProgress progress : waiting) {
+            progress.waitingFor().stream().filter(this::isLogNode).forEach(nodeId -> {
+                logNodes.addVotes(nodeId, 1);
+                workers.addVotes(getWorkerId(progress.memberIndex()), 1);
+            });
+        }
+        logHealthySinceMs = clock.getTimeMs();
+        Exclusions exclusions = membership.getExclusions();
+        String logNodeId = requireNonNull(logNodes.findLeader());
+        boolean leadersCanMove = membership.getLogNodes().size() > 1
+                && logNodes.countNodes() == 1
+                && membership.getLogNodes().stream().noneMatch(node -> exclusions.isExcluded(node.getNodeId()));
+        if (!leadersCanMove && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
+            return blameWorker(requireNonNull(workers.findLeader()), "cannot reach log node " + logNodeId);
+        }
+        if (!exclusions.isExcluded(logNodeId)) {
+            exclusions.recordFault(
+                    logNodeId, Exclusions.Fault.BLOCKING, "does not answer " + workers.countNodes() + " workers");
+        }
+        return null;
+    }
+
+    private @Nullable String findBlockingWorker() {
+        Tally hung = new Tally();
+        Tally awaited = new Tally();
+        for (int member = 0; member < driver.getGroup().members().size(); member++) {
+            if (driver.getCollector().isAhead(member)) {
+                continue;
+            }
+            MemberProgress progress = progressByMember.get(member);
+            if (progress == null || progress.waitingFor().isEmpty()) {
+                hung.addVotes(getWorkerId(member), 1 + (progress == null ? 0 : (double) progress.stalledMs()));
+                continue;
+            }
+            for (String nodeId : progress.waitingFor()) {
+                if (driver.getWorkerIds().contains(nodeId)) {
+                    awaited.addVotes(nodeId, 1.0 / progress.waitingFor().size());
+                }
+            }
+        }
+        return hung.countNodes() > 0 ? hung.findLeader() : awaited.findLeader();
+    }
+
+    /**
+     * Excludes a worker that is the bottleneck for 10 s while commits are slow and most members are idle. The scheduler
+     * then moves its tasks in a planned move. Under general overload most members are busy, so nothing moves.
+     */
+    private void sampleSlowWorker(long nowMs) {
+        long latencyMs = Math.max(driver.getMetrics().getLastCommitLatencyMs(), nowMs - lastProgressMs);
+        boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
+        String suspect = slow ? findBottleneck() : null;
+        if (suspect != null) {
+            slowVotes.addVotes(suspect, 1);
+        }
+        if (++slowSampleCount < SLOW_SAMPLE_COUNT) {
+            return;
+        }
+        String workerId = slowVotes.findLeader();
+        // If a worker is already excluded and another is slow, the work is more likely the cause than the workers.
+        if (workerId != null
+                && slowVotes.getVotes(workerId) >= SLOW_SAMPLE_SHARE * SLOW_SAMPLE_COUNT
+                && membership.getWorkers().stream()
+                        .noneMatch(node -> membership.getExclusions().isExcluded(node.getNodeId()))) {
+            membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, "was slow for 10 s");
+        }
+        slowVotes = new Tally();
+        slowSampleCount = 0;
+    }
+
+    private @Nullable String findBottleneck() {
+        List<Integer> members = IntStream.range(0, driver.getGroup().members().size())
+                .boxed()
+                .sorted(Comparator.comparingDouble(driver.getMetrics()::getBusyRatio))
+                .toList();
+        if (driver.getWorkerIds().size() < 3
+                || driver.getMetrics().getBusyRatio(members.get(members.size() / 2)) > IDLE_BUSY_RATIO) {
+            return null;
+        }
+        int busiest = members.get(members.size() - 1);
+        return driver.getMetrics().getBusyRatio(busiest) >= SATURATED_BUSY_RATIO
+                ? getWorkerId(busiest)
+                : findBlockingWorker();
+    }
+
+    private AttemptFailure blameWorker(String workerId, String cause) {
+        membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause);
+        return new AttemptFailure(workerId, "worker " + workerId + " " + cause, false);
+    }
+
+    private boolean isLogNode(String nodeId) {
+        return store.getCommitted().findLogNode(nodeId) != null;
+    }
+
+    private String getWorkerId(int memberIndex) {
+        return driver.getGroup().members().get(memberIndex).workerId();
+    }
+}

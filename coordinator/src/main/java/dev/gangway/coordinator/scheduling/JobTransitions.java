@@ -1,0 +1,41 @@
+package dev.gangway.coordinator.scheduling;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.JobState;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Builds the changes that stop a job. */
+public final class JobTransitions {
+    private static final int MAX_ENDED_JOBS = 32;
+
+    private JobTransitions() {}
+
+    /** Begins an attempt with no tasks. A job that ends also loses its changelogs. */
+    public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
+        transaction.add(new Change.BeginAttempt(job.id(), state, reason, null, null));
+        if (state.hasEnded()) {
+            job.definition()
+                    .stages()
+                    .forEach(stage -> transaction.add(new Change.DeleteTopic(stage.changelogTopicId())));
+            forgetEndedJobs(transaction, job.id());
+        }
+    }
+
+    /** An ended job stays while it has an output topic, whose shards need its last commit. */
+    private static void forgetEndedJobs(Transaction transaction, long keptJobId) {
+        Metadata metadata = transaction.getMetadata();
+        Set<Long> writerIds = metadata.getTopics().stream().map(Topic::jobId).collect(Collectors.toSet());
+        List<Job> unused = metadata.getJobs().stream()
+                .filter(job -> job.state().hasEnded() && job.id() != keptJobId && !writerIds.contains(job.id()))
+                .toList();
+        for (Job job : unused.subList(0, Math.max(0, unused.size() - MAX_ENDED_JOBS))) {
+            transaction.add(new Change.DeleteJob(job.id()));
+        }
+    }
+}

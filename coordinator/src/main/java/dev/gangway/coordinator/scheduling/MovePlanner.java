@@ -1,0 +1,244 @@
+package dev.gangway.coordinator.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.execution.AttemptDriver;
+import dev.gangway.coordinator.execution.Execution;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.placement.GroupPlanner;
+import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the changes of placement that can wait: it moves tasks off drained and slow workers, grows jobs back, and evens
+ * out the load after a recovery.
+ *
+ * <p>While all jobs run, it compares their placements with the balanced ones. The new owners of key groups preload them
+ * while the old attempt runs on, and one command then restarts all affected jobs on their new placements.
+ */
+public final class MovePlanner {
+    private static final long CHECK_INTERVAL_MS = 250;
+    private static final long GROW_DELAY_MS = 2_000;
+    /** Balance is the least urgent reason for a restart, so the recovery from the last one completes first. */
+    private static final long BALANCE_DELAY_MS = 15_000;
+
+    private static final long PRELOAD_TIMEOUT_MS = 120_000;
+    private static final long ORPHAN_DELAY_MS = 5_000;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final JobExecutor executor;
+    private final WorkerPool pool;
+    private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
+    private long preloadStartMs;
+
+    public MovePlanner(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.executor = executor;
+        pool = new WorkerPool(membership);
+        clock.repeat(CHECK_INTERVAL_MS, this::planMoves);
+        clock.scheduleMs(ORPHAN_DELAY_MS, this::endOrphanedPreloads);
+    }
+
+    public boolean isMoving(Job job) {
+        return movesByJobId.containsKey(job.id());
+    }
+
+    /** The oldest watermark from which a worker may be reading the job's changelog. */
+    public long findRestoreWatermark(Job job) {
+        PlannedMove move = movesByJobId.get(job.id());
+        return Math.min(job.findEmittedWatermark(), move == null ? Watermarks.MAX : move.getStartWatermark());
+    }
+
+    public void handleRegistration(WorkerSession session) {
+        movesByJobId.values().forEach(move -> move.sendPreloads(List.of(session)));
+        releaseAttempts(session);
+    }
+
+    public void handlePreloaded(WorkerSession session, NodeMessage.Preloaded message) {
+        PlannedMove move = movesByJobId.get(message.jobId());
+        if (move != null) {
+            move.handlePreloaded(session, message);
+            if (move.isPreloaded()) {
+                planMoves();
+            }
+        }
+    }
+
+    /** Called after the executor has sent the new attempts, so that no worker frees state that it is about to own. */
+    public void handleAttemptChange() {
+        boolean outdated = movesByJobId.entrySet().stream().anyMatch(entry -> {
+            Job job = store.getCommitted().findJob(entry.getKey());
+            return job == null || job.attempt().number() != entry.getValue().getAttempt();
+        });
+        if (outdated) {
+            endMoves();
+        }
+        membership.getWorkers().forEach(this::releaseAttempts);
+    }
+
+    private void planMoves() {
+        Metadata metadata = store.getProposed();
+        List<Job> runningJobs = metadata.getJobs().stream()
+                .filter(job -> job.state().holdsSlots())
+                .toList();
+        if (membership.isIncomplete()
+                || runningJobs.isEmpty()
+                || !runningJobs.stream().allMatch(this::isSteady)) {
+            return;
+        }
+        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
+        Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
+        if (allocation.entrySet().stream()
+                .anyMatch(entry -> (entry.getValue() > 0)
+                        != metadata.getJob(entry.getKey()).state().holdsSlots())) {
+            // The scheduler is about to start or stop a job.
+            return;
+        }
+        Map<Long, TaskGroup> targets =
+                GroupPlanner.planGroups(workers, metadata.getJobs(), allocation, GroupPlanner.Goal.BALANCE);
+        targets.entrySet()
+                .removeIf(entry ->
+                        entry.getValue().equals(metadata.getJob(entry.getKey()).findActiveGroup()));
+        Map<Long, TaskGroup> currentTargets = new TreeMap<>();
+        movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
+        if (!targets.equals(currentTargets)) {
+            replaceMoves(targets, workers);
+        }
+        if (movesByJobId.values().stream().allMatch(PlannedMove::isPreloaded)
+                || clock.getTimeMs() - preloadStartMs >= PRELOAD_TIMEOUT_MS) {
+            switchPlacements(workers);
+        }
+    }
+
+    private boolean isSteady(Job job) {
+        Execution execution = executor.findExecution(job);
+        return job.state() == JobState.RUNNING && execution != null && execution.findError() == null;
+    }
+
+    private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers) {
+        if (!movesByJobId.isEmpty()) {
+            endMoves();
+            membership.getWorkers().forEach(this::releaseAttempts);
+        }
+        Metadata metadata = store.getProposed();
+        if (targets.entrySet().stream()
+                .noneMatch(entry -> isDue(metadata.getJob(entry.getKey()), entry.getValue(), workers))) {
+            return;
+        }
+        preloadStartMs = clock.getTimeMs();
+        targets.forEach((jobId, target) -> {
+            Job job = store.getCommitted().getJob(jobId);
+            AttemptDriver driver = requireNonNull(executor.findExecution(job)).getDriver();
+            PlannedMove move = new PlannedMove(job, driver, target, clock.getNanoTime());
+            movesByJobId.put(jobId, move);
+            move.sendPreloads(membership.getWorkers());
+        });
+    }
+
+    private boolean isDue(Job job, TaskGroup target, List<WorkerSlots> workers) {
+        Execution execution = requireNonNull(executor.findExecution(job));
+        TaskGroup current = execution.getDriver().getGroup();
+        if (findUnusableWorker(current, workers) != null) {
+            return true;
+        }
+        long delayMs = target.parallelism() == current.parallelism() ? BALANCE_DELAY_MS : GROW_DELAY_MS;
+        return execution.getAgeMs() >= delayMs
+                && membership.getTimeSinceWorkerJoinMs() >= GROW_DELAY_MS
+                && execution.countRestoringMembers() == 0;
+    }
+
+    private void switchPlacements(List<WorkerSlots> workers) {
+        List<Change> changes = new ArrayList<>();
+        movesByJobId.forEach((jobId, move) -> {
+            Job job = store.getProposed().getJob(jobId);
+            Scheduler.Trigger trigger = describeMove(requireNonNull(job.findActiveGroup()), move.getTarget(), workers);
+            changes.add(Scheduler.buildAttempt(job, move.getTarget(), trigger, clock.getWallClockMs()));
+        });
+        store.propose(changes);
+    }
+
+    private Scheduler.Trigger describeMove(TaskGroup current, TaskGroup target, List<WorkerSlots> workers) {
+        String workerId = findUnusableWorker(current, workers);
+        String cause;
+        if (workerId != null) {
+            Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(workerId);
+            cause = "worker " + workerId + " " + (exclusion == null ? "is drained" : exclusion.cause());
+        } else if (target.parallelism() != current.parallelism()) {
+            cause = "parallelism from " + current.parallelism() + " to " + target.parallelism();
+        } else {
+            cause = "balancing the load";
+        }
+        return new Scheduler.Trigger(workerId, "planned move: " + cause, true);
+    }
+
+    private static @Nullable String findUnusableWorker(TaskGroup group, List<WorkerSlots> workers) {
+        Set<String> usableIds = workers.stream().map(WorkerSlots::id).collect(Collectors.toSet());
+        return group.members().stream()
+                .map(TaskGroup.Member::workerId)
+                .filter(workerId -> !usableIds.contains(workerId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void endMoves() {
+        movesByJobId.forEach((jobId, move) -> {
+            Job job = store.getCommitted().findJob(jobId);
+            if (job != null && !move.getTarget().equals(job.findActiveGroup())) {
+                endPreloads(job, move::involvesWorker);
+            }
+        });
+        movesByJobId.clear();
+    }
+
+    /** A former leader may have left preloads on the members of a group. */
+    private void endOrphanedPreloads() {
+        store.getCommitted().getJobs().stream()
+                .filter(job -> !isMoving(job))
+                .forEach(job -> endPreloads(job, session -> true));
+    }
+
+    /** A worker outside the group loses its preload with its attempt, in {@link #releaseAttempts}. */
+    private void endPreloads(Job job, Predicate<Session> selection) {
+        Execution execution = executor.findExecution(job);
+        if (execution != null && execution.getFailure() == null) {
+            AttemptDriver driver = execution.getDriver();
+            Session.broadcast(
+                    driver.listSessions().stream().filter(selection).toList(),
+                    new CoordinatorMessage.Preload(0, driver.buildCurrentDeployment(), List.of()));
+        }
+    }
+
+    private void releaseAttempts(WorkerSession session) {
+        StaleAttempts.abortStaleAttempts(session, store.getCommitted(), job -> {
+            Execution execution = executor.findExecution(job);
+            PlannedMove move = movesByJobId.get(job.id());
+            return (execution != null && execution.getDriver().hasWorker(session))
+                    || (move != null && move.involvesWorker(session));
+        });
+    }
+}

@@ -1,0 +1,93 @@
+package dev.gangway.coordinator.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.execution.AttemptDriver;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.CoordinatorMessage.PreloadedKeyGroup;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The move of one running job to a new placement, while the new owners of its key groups preload their state. */
+final class PlannedMove {
+    private final AttemptDriver driver;
+    private final TaskGroup target;
+    private final long preloadId;
+    private final long startWatermark;
+    private final Map<String, List<PreloadedKeyGroup>> keyGroupsByWorker = new TreeMap<>();
+    private final Set<String> pendingWorkers = new TreeSet<>();
+
+    PlannedMove(Job job, AttemptDriver driver, TaskGroup target, long preloadId) {
+        this.driver = driver;
+        this.target = target;
+        this.preloadId = preloadId;
+        startWatermark = job.findEmittedWatermark();
+        TaskGroup current = driver.getGroup();
+        for (JobDefinition.Stage stage : job.definition().stages()) {
+            List<Integer> oldOwners =
+                    requireNonNull(current.findStage(stage.stageId())).owners();
+            List<Integer> newOwners =
+                    requireNonNull(target.findStage(stage.stageId())).owners();
+            for (int keyGroup = 0; keyGroup < newOwners.size(); keyGroup++) {
+                TaskGroup.Member owner = target.members().get(newOwners.get(keyGroup));
+                if (!owner.equals(current.members().get(oldOwners.get(keyGroup)))) {
+                    keyGroupsByWorker
+                            .computeIfAbsent(owner.workerId(), workerId -> new ArrayList<>())
+                            .add(new PreloadedKeyGroup(owner.loopIndex(), stage.stageId(), keyGroup));
+                }
+            }
+        }
+        pendingWorkers.addAll(keyGroupsByWorker.keySet());
+    }
+
+    long getAttempt() {
+        return driver.getAttempt();
+    }
+
+    TaskGroup getTarget() {
+        return target;
+    }
+
+    /** The job's emitted watermark when the preloads began. */
+    long getStartWatermark() {
+        return startWatermark;
+    }
+
+    boolean involvesWorker(Session session) {
+        return keyGroupsByWorker.containsKey(session.getNodeId());
+    }
+
+    boolean isPreloaded() {
+        return pendingWorkers.isEmpty();
+    }
+
+    /** Sends each of the {@code sessions} its part, if it has one. */
+    void sendPreloads(Collection<WorkerSession> sessions) {
+        Deployment deployment = driver.buildCurrentDeployment();
+        for (WorkerSession session : sessions) {
+            List<PreloadedKeyGroup> keyGroups = keyGroupsByWorker.get(session.getNodeId());
+            if (keyGroups != null) {
+                session.getHeldAttempts().put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
+                session.send(new CoordinatorMessage.Preload(preloadId, deployment, keyGroups));
+            }
+        }
+    }
+
+    void handlePreloaded(Session session, NodeMessage.Preloaded message) {
+        if (message.preloadId() == preloadId) {
+            pendingWorkers.remove(session.getNodeId());
+        }
+    }
+}

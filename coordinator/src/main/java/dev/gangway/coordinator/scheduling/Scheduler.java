@@ -1,0 +1,150 @@
+package dev.gangway.coordinator.scheduling;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.execution.AttemptFailure;
+import dev.gangway.coordinator.execution.Execution;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.placement.GroupPlanner;
+import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the changes of placement that cannot wait: it starts admitted jobs, restarts failed attempts, and stops or
+ * resumes jobs as capacity changes. Each decision reassigns slots in one command, so no job ever has part of a group.
+ */
+public final class Scheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+    private static final long CHECK_INTERVAL_MS = 100;
+    /** Workers tend to return together, so a waiting job takes a smaller group only when no more have joined. */
+    private static final long SETTLE_MS = 1_000;
+
+    /**
+     * Why a job gets a new attempt.
+     *
+     * @param restart whether the job's history lists it
+     */
+    public record Trigger(@Nullable String nodeId, String cause, boolean restart) {}
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final JobExecutor executor;
+    private final WorkerPool pool;
+
+    public Scheduler(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.executor = executor;
+        pool = new WorkerPool(membership);
+        clock.repeat(CHECK_INTERVAL_MS, this::scheduleJobs);
+    }
+
+    /** Adds the next attempt of a job that needs slots, and shrinks the later jobs whose slots it takes. */
+    public void deployJob(Transaction transaction, long jobId, Trigger trigger) {
+        Metadata metadata = transaction.getMetadata();
+        reassignSlots(metadata, pool.listUsableWorkers(metadata), Map.of(jobId, trigger), GroupPlanner.Goal.BALANCE)
+                .forEach(transaction::add);
+    }
+
+    /** Proposes whatever is due. */
+    public void scheduleJobs() {
+        stopCompletedJobs();
+        Metadata metadata = store.getProposed();
+        Map<Long, Trigger> triggers = new TreeMap<>();
+        List<Job> waitingJobs = new ArrayList<>();
+        for (Job job : metadata.getJobs()) {
+            AttemptFailure failure = findFailure(job);
+            if (failure != null) {
+                triggers.put(job.id(), new Trigger(failure.nodeId(), failure.cause(), true));
+            } else if (job.state() == JobState.WAITING_FOR_SLOTS) {
+                waitingJobs.add(job);
+            }
+        }
+        if ((triggers.isEmpty() && waitingJobs.isEmpty()) || membership.isAwaitingWorkers()) {
+            return;
+        }
+        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
+        Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
+        for (Job job : waitingJobs) {
+            int parallelism = allocation.getOrDefault(job.id(), 0);
+            if (parallelism == job.spec().parallelism()
+                    || (parallelism > 0 && membership.getTimeSinceWorkerJoinMs() >= SETTLE_MS)) {
+                triggers.put(job.id(), new Trigger(null, "slots became available", false));
+            }
+        }
+        if (!triggers.isEmpty()) {
+            store.propose(reassignSlots(metadata, workers, triggers, GroupPlanner.Goal.FAST_RESTORE));
+        }
+    }
+
+    private void stopCompletedJobs() {
+        for (Job job : List.copyOf(store.getProposed().getJobs())) {
+            AttemptFailure failure = findFailure(job);
+            if (!job.state().hasEnded() && job.progress().visibleWatermark() == Watermarks.MAX) {
+                stopJob(job, JobState.FINISHED, "all input is processed");
+            } else if (failure != null && failure.fatal()) {
+                stopJob(job, JobState.FAILED, failure.cause());
+            }
+        }
+    }
+
+    private void stopJob(Job job, JobState state, String reason) {
+        LOG.info("Job {} is {}: {}", job.spec().name(), state, reason);
+        Transaction transaction = store.beginTransaction();
+        JobTransitions.stopJob(transaction, job, state, reason);
+        store.propose(transaction.getChanges());
+    }
+
+    private @Nullable AttemptFailure findFailure(Job job) {
+        Execution execution = executor.findExecution(job);
+        return execution == null ? null : execution.getFailure();
+    }
+
+    private List<Change> reassignSlots(
+            Metadata metadata, List<WorkerSlots> workers, Map<Long, Trigger> triggers, GroupPlanner.Goal goal) {
+        Map<Long, Integer> parallelisms = WorkerPool.allocateSlots(metadata, workers);
+        parallelisms.entrySet().removeIf(entry -> {
+            TaskGroup group = metadata.getJob(entry.getKey()).findActiveGroup();
+            return !triggers.containsKey(entry.getKey()) && (group == null || group.parallelism() <= entry.getValue());
+        });
+        Map<Long, TaskGroup> groups = GroupPlanner.planGroups(workers, metadata.getJobs(), parallelisms, goal);
+        List<Change> changes = new ArrayList<>();
+        for (long jobId : parallelisms.keySet()) {
+            Trigger trigger = triggers.getOrDefault(jobId, new Trigger(null, "another job needs its slots", true));
+            changes.add(buildAttempt(metadata.getJob(jobId), groups.get(jobId), trigger, clock.getWallClockMs()));
+        }
+        return changes;
+    }
+
+    /** Without {@code group} the job waits for slots. */
+    static Change buildAttempt(Job job, @Nullable TaskGroup group, Trigger trigger, long timeMs) {
+        LOG.info(
+                "Job {} gets parallelism={}: {}",
+                job.spec().name(),
+                group == null ? 0 : group.parallelism(),
+                trigger.cause());
+        return new Change.BeginAttempt(
+                job.id(),
+                group == null ? JobState.WAITING_FOR_SLOTS : JobState.RECOVERING,
+                trigger.cause(),
+                group,
+                trigger.restart() ? new JobStatus.Restart(timeMs, trigger.nodeId(), trigger.cause(), null) : null);
+    }
+}

@@ -1,0 +1,51 @@
+package dev.gangway.coordinator.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.membership.WorkerSession.HeldAttempt;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Aborts the attempts that a worker holds and no longer needs. */
+final class StaleAttempts {
+    private StaleAttempts() {}
+
+    /** {@code needsWorker} tells whether the job's current attempt has tasks or a preload on this worker. */
+    static void abortStaleAttempts(WorkerSession session, Metadata metadata, Predicate<Job> needsWorker) {
+        Map<Long, HeldAttempt> heldAttempts = session.getHeldAttempts();
+        for (long attempt : List.copyOf(heldAttempts.keySet())) {
+            // A later attempt means that this leader has been deposed without knowing it.
+            if (attempt > metadata.getLastAttempt()) {
+                continue;
+            }
+            HeldAttempt held = requireNonNull(heldAttempts.get(attempt));
+            Job job = findJob(metadata, attempt, held);
+            if (job != null && job.state() == JobState.WAITING_FOR_SLOTS) {
+                if (!held.stopped()) {
+                    heldAttempts.put(attempt, new HeldAttempt(job.id(), true));
+                    session.send(new CoordinatorMessage.Abort(attempt, true));
+                }
+            } else if (job == null || job.attempt().number() != attempt || !needsWorker.test(job)) {
+                heldAttempts.remove(attempt);
+                session.send(new CoordinatorMessage.Abort(attempt, false));
+            }
+        }
+    }
+
+    private static @Nullable Job findJob(Metadata metadata, long attempt, HeldAttempt held) {
+        if (held.jobId() != WorkerSession.UNKNOWN_JOB) {
+            return metadata.findJob(held.jobId());
+        }
+        return metadata.getJobs().stream()
+                .filter(job -> job.attempt().groupAttempt() == attempt)
+                .findFirst()
+                .orElse(null);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.gangway.coordinator.scheduling;
+
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.WorkerRecord;
+import dev.gangway.coordinator.placement.SlotAllocator;
+import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Decides which live workers may have tasks. */
+public final class WorkerPool {
+    private final Membership membership;
+
+    public WorkerPool(Membership membership) {
+        this.membership = membership;
+    }
+
+    /** The workers that are neither drained nor excluded. Only their slots admit a job. */
+    public List<WorkerSlots> listPreferredWorkers(Metadata metadata) {
+        return listLiveWorkers(session -> isActive(metadata, session) && findExclusionEndMs(session) == 0);
+    }
+
+    /** What a new job can get: the slots that no earlier job needs. */
+    public int countFreeSlots(Metadata metadata) {
+        int slotCount = WorkerSlots.countSlots(listPreferredWorkers(metadata));
+        return Math.max(0, slotCount - SlotAllocator.countNeededSlots(metadata.getJobs()));
+    }
+
+    /**
+     * The preferred workers, and as few others as it takes to keep jobs from stopping: first drained workers that still
+     * have tasks, then excluded ones. So neither a drain nor a wrong suspicion stops a job.
+     */
+    List<WorkerSlots> listUsableWorkers(Metadata metadata) {
+        List<WorkerSlots> usable = listPreferredWorkers(metadata);
+        Map<Long, Integer> allocation = allocateSlots(metadata, usable);
+        if (!allocation.containsValue(0)) {
+            return usable;
+        }
+        Set<String> busyIds = metadata.countUsedSlots().keySet();
+        List<WorkerSlots> reserves = membership.getWorkers().stream()
+                .filter(session -> session.isAlive()
+                        && (isActive(metadata, session)
+                                ? findExclusionEndMs(session) > 0
+                                : busyIds.contains(session.getNodeId())))
+                .sorted(Comparator.comparingLong(this::findExclusionEndMs))
+                .map(WorkerPool::toSlots)
+                .toList();
+        Map<Long, Integer> best = allocateSlots(
+                metadata, Stream.concat(usable.stream(), reserves.stream()).toList());
+        for (WorkerSlots reserve : reserves) {
+            if (runsSameJobs(allocation, best)) {
+                break;
+            }
+            usable.add(reserve);
+            allocation = allocateSlots(metadata, usable);
+        }
+        return usable;
+    }
+
+    static Map<Long, Integer> allocateSlots(Metadata metadata, List<WorkerSlots> workers) {
+        return SlotAllocator.allocateSlots(metadata.getJobs(), WorkerSlots.countSlots(workers));
+    }
+
+    private static boolean runsSameJobs(Map<Long, Integer> allocation, Map<Long, Integer> best) {
+        return best.entrySet().stream()
+                .allMatch(entry -> entry.getValue() == 0 || allocation.getOrDefault(entry.getKey(), 0) > 0);
+    }
+
+    private List<WorkerSlots> listLiveWorkers(Predicate<WorkerSession> condition) {
+        List<WorkerSlots> workers = new ArrayList<>();
+        for (WorkerSession session : membership.getWorkers()) {
+            if (session.isAlive() && condition.test(session)) {
+                workers.add(toSlots(session));
+            }
+        }
+        return workers;
+    }
+
+    private static boolean isActive(Metadata metadata, WorkerSession session) {
+        WorkerRecord worker = metadata.findWorker(session.getNodeId());
+        return worker != null && worker.mode() == NodeMode.ACTIVE;
+    }
+
+    /** 0 if the worker is not excluded. */
+    private long findExclusionEndMs(WorkerSession session) {
+        Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(session.getNodeId());
+        return exclusion == null ? 0 : exclusion.endMs();
+    }
+
+    private static WorkerSlots toSlots(WorkerSession session) {
+        NodeMessage.RegisterWorker worker = session.getRegistration();
+        return new WorkerSlots(
+                worker.nodeId(), worker.incarnation(), worker.host(), worker.slotCount(), worker.loopAddresses());
+    }
+}

@@ -1,0 +1,33 @@
+package dev.gangway.coordinator.shard;
+
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes what a job still needs of its input and its changelogs. */
+public final class RetentionPins {
+    /** Lets a reader that began at a slightly older commit finish. */
+    static final long CHANGELOG_SLACK_MS = 5_000;
+
+    private RetentionPins() {}
+
+    /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. */
+    public static List<RetentionPin> computePins(Job job, long restoreWatermark) {
+        if (job.state().hasEnded()) {
+            return List.of();
+        }
+        String name = job.spec().name();
+        long[] offsets = new long[job.definition().inputPartitionCount()];
+        job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
+        List<RetentionPin> pins = new ArrayList<>();
+        pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));
+        for (JobDefinition.Stage stage : job.definition().stages()) {
+            long afterTimestampMs = restoreWatermark - stage.historyMs() - CHANGELOG_SLACK_MS;
+            pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs));
+        }
+        return pins;
+    }
+}

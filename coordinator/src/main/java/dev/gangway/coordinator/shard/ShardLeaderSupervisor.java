@@ -1,0 +1,226 @@
+package dev.gangway.coordinator.shard;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.ShardReport.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appoints shard leaders. Any appointment is safe, because a new leader fences a majority and adopts the most complete
+ * log; the rules here only decide availability and balance.
+ *
+ * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
+ * replica is healthy, stalls, is drained or is excluded. It returns to its preferred leader once it has been fully
+ * replicated for a while.
+ */
+public final class ShardLeaderSupervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);
+    private static final long CHECK_INTERVAL_MS = 100;
+    private static final long STALLED_OPERATION_MS = 500;
+    private static final long STALL_TIMEOUT_MS = 1_000;
+    private static final long ELECTION_TIMEOUT_MS = 3_000;
+    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+    private static final long STABLE_PERIOD_MS = 15_000;
+    /** A leader change delays the watermark, so shards that return to their preferred leader do it together. */
+    private static final long REBALANCE_INTERVAL_MS = 10_000;
+
+    private static final class ShardTimes {
+        long lastWorkingMs;
+        long stableSinceMs;
+        int stallCount;
+
+        ShardTimes(long nowMs) {
+            lastWorkingMs = nowMs;
+            stableSinceMs = nowMs;
+        }
+    }
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final ShardHealth health;
+    private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
+
+    public ShardLeaderSupervisor(LeaderClock clock, MetadataStore store, Membership membership) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        health = new ShardHealth(membership);
+        clock.repeat(CHECK_INTERVAL_MS, this::superviseLeaders);
+        clock.repeat(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
+    }
+
+    /** Proposes, as one command, the changes of log node liveness and the appointments that are due. */
+    public void superviseLeaders() {
+        Metadata metadata = store.getProposed();
+        List<Change> changes = new ArrayList<>();
+        for (LogNodeRecord node : metadata.getLogNodes()) {
+            boolean alive = membership.findLiveLogNode(node.id()) != null;
+            if (alive != node.info().alive() && !membership.isAwaited(node.id())) {
+                changes.add(new Change.PutLogNode(node.withAlive(alive)));
+            }
+        }
+        shardTimes.keySet().removeIf(shardId -> metadata.findShard(shardId) == null);
+        Map<Integer, ShardInfo> shards = new TreeMap<>();
+        metadata.getShards().forEach(shard -> shards.put(shard.id(), shard));
+        for (ShardInfo shard : metadata.getShards()) {
+            List<LogSession> candidates = listSuccessors(shard);
+            if (!candidates.isEmpty()) {
+                ShardInfo next =
+                        appointLeader(shard, Collections.min(candidates, rankCandidates(shard, shards.values())));
+                shards.put(shard.id(), next);
+                changes.add(new Change.PutShard(next));
+            }
+        }
+        store.propose(changes);
+    }
+
+    /** Returns the replicas that should replace the shard's leader; none if it stays. */
+    private List<LogSession> listSuccessors(ShardInfo shard) {
+        ShardTimes times = trackShard(shard);
+        if (membership.isAwaited(shard.leader())) {
+            return List.of();
+        }
+        LogSession leader = membership.findLiveLogNode(shard.leader());
+        if (leader == null
+                || leader.getIncarnation() != shard.leaderIncarnation()
+                || hasState(shard, leader, State.FAILED)) {
+            return listLiveReplicas(shard, replica -> !hasState(shard, replica, State.FAILED));
+        }
+        Predicate<LogSession> healthyFollower =
+                replica -> !replica.getNodeId().equals(shard.leader()) && health.isHealthy(shard, replica.getNodeId());
+        long idleMs = clock.getTimeMs() - times.lastWorkingMs;
+        if (hasState(shard, leader, State.RECOVERING)) {
+            return idleMs >= STALLED_OPERATION_MS ? listLiveReplicas(shard, healthyFollower) : List.of();
+        }
+        boolean serving = health.isServing(shard);
+        if (health.listHealthyReplicas(shard).size() < ShardHealth.computeMajority(shard)) {
+            times.lastWorkingMs = clock.getTimeMs();
+        } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
+            List<LogSession> successors = listLiveReplicas(
+                    shard, healthyFollower.and(replica -> !serving || !isStalled(shard, replica.getNodeId())));
+            if (!successors.isEmpty()) {
+                recordStall(shard, times);
+            }
+            return successors;
+        } else if (!isAcceptableLeader(shard.leader()) && health.hasMajorityWithout(shard, shard.leader())) {
+            return listLiveReplicas(shard, healthyFollower.and(replica -> isAcceptableLeader(replica.getNodeId())));
+        }
+        return List.of();
+    }
+
+    private ShardTimes trackShard(ShardInfo shard) {
+        long nowMs = clock.getTimeMs();
+        ShardTimes times = shardTimes.computeIfAbsent(shard.id(), shardId -> new ShardTimes(nowMs));
+        if (membership.isAwaited(shard.leader()) || (health.isServing(shard) && !isStalled(shard, shard.leader()))) {
+            times.lastWorkingMs = nowMs;
+        }
+        if (!health.isFullyReplicated(shard) || shard.replicas().stream().anyMatch(id -> isStalled(shard, id))) {
+            times.stableSinceMs = nowMs;
+        } else if (nowMs - times.stableSinceMs >= STABLE_PERIOD_MS) {
+            times.stallCount = 0;
+        }
+        return times;
+    }
+
+    private void recordStall(ShardInfo shard, ShardTimes times) {
+        times.stallCount = Math.min(MAX_TIMEOUT_DOUBLINGS, times.stallCount + 1);
+        if (!membership.getExclusions().isExcluded(shard.leader())) {
+            membership
+                    .getExclusions()
+                    .recordFault(
+                            shard.leader(), Exclusions.Fault.BLOCKING, "stalled as the leader of shard " + shard.id());
+        }
+    }
+
+    private void rebalanceLeaders() {
+        Metadata metadata = store.getProposed();
+        if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)) {
+            return;
+        }
+        List<Change> changes = new ArrayList<>();
+        for (ShardInfo shard : metadata.getShards()) {
+            LogSession preferred = membership.findLiveLogNode(shard.replicas().get(0));
+            if (preferred != null
+                    && !preferred.getNodeId().equals(shard.leader())
+                    && isAcceptableLeader(preferred.getNodeId())
+                    && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
+                    && clock.getTimeMs() - trackShard(shard).stableSinceMs >= STABLE_PERIOD_MS) {
+                changes.add(new Change.PutShard(appointLeader(shard, preferred)));
+            }
+        }
+        store.propose(changes);
+    }
+
+    private ShardInfo appointLeader(ShardInfo shard, LogSession leader) {
+        LOG.info("Shard {} moves from leader {} to {}", shard.id(), shard.leader(), leader.getNodeId());
+        trackShard(shard).lastWorkingMs = clock.getTimeMs();
+        return ShardChanges.appointLeader(shard, leader);
+    }
+
+    /** Best first. A job's output and changelog shards with equal replicas stay together, to share a worker's write. */
+    private Comparator<LogSession> rankCandidates(ShardInfo shard, Collection<ShardInfo> shards) {
+        Predicate<ShardInfo> twin = other -> other.jobId() == shard.jobId()
+                && other.kind() != shard.kind()
+                && other.replicas().equals(shard.replicas());
+        return Comparator.comparing((LogSession node) -> !health.isHealthy(shard, node.getNodeId()))
+                .thenComparing(node -> !isAcceptableLeader(node.getNodeId()))
+                .thenComparingLong(node -> node.getHeartbeat().unreachablePeers().stream()
+                        .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
+                        .count())
+                .thenComparing(node -> countLedShards(shards, node, twin) == 0)
+                .thenComparingLong(node -> countLedShards(shards, node, other -> true));
+    }
+
+    private static long countLedShards(Collection<ShardInfo> shards, LogSession node, Predicate<ShardInfo> condition) {
+        return shards.stream()
+                .filter(shard -> shard.leader().equals(node.getNodeId()) && condition.test(shard))
+                .count();
+    }
+
+    private List<LogSession> listLiveReplicas(ShardInfo shard, Predicate<LogSession> condition) {
+        List<LogSession> replicas = new ArrayList<>();
+        for (String nodeId : shard.replicas()) {
+            LogSession session = membership.findLiveLogNode(nodeId);
+            if (session != null && condition.test(session)) {
+                replicas.add(session);
+            }
+        }
+        return replicas;
+    }
+
+    private boolean isAcceptableLeader(String nodeId) {
+        return store.getProposed().getLogNode(nodeId).mode() == NodeMode.ACTIVE
+                && !membership.getExclusions().isExcluded(nodeId);
+    }
+
+    private boolean isStalled(ShardInfo shard, String nodeId) {
+        ShardReport report = health.findReport(shard, nodeId);
+        return report != null && report.stalledMs() >= STALLED_OPERATION_MS;
+    }
+
+    private static boolean hasState(ShardInfo shard, LogSession node, State state) {
+        ShardReport report = node.findReport(shard.id());
+        return report != null && report.state() == state;
+    }
+}

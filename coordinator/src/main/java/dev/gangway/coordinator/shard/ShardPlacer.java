@@ -1,0 +1,130 @@
+package dev.gangway.coordinator.shard;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the replicas of shards. The first replica of a shard is its preferred leader, and preferred leaders are
+ * balanced for each kind of shard.
+ */
+public final class ShardPlacer {
+    static final int REPLICA_COUNT = 3;
+
+    private static final int MIN_PARTITIONS_PER_SHARD = 2;
+
+    private ShardPlacer() {}
+
+    /** Creates the shards of an input topic, and returns their ids. */
+    public static List<Integer> createInputShards(Transaction transaction, int partitionCount) {
+        List<Integer> shardIds = new ArrayList<>();
+        for (int index = countShards(transaction.getMetadata(), partitionCount); index > 0; index--) {
+            List<LogNodeRecord> replicas = chooseReplicas(transaction.getMetadata(), TopicKind.INPUT);
+            shardIds.add(createShard(transaction, TopicKind.INPUT, 0, replicas));
+        }
+        return List.copyOf(shardIds);
+    }
+
+    /** The shards of one job. Those with the same index have the same replicas and leader. */
+    public record JobShards(List<Integer> outputShardIds, List<Integer> changelogShardIds) {}
+
+    public static JobShards createJobShards(Transaction transaction, long jobId, int keyGroupCount) {
+        List<Integer> outputShardIds = new ArrayList<>();
+        List<Integer> changelogShardIds = new ArrayList<>();
+        for (int index = countShards(transaction.getMetadata(), keyGroupCount); index > 0; index--) {
+            List<LogNodeRecord> replicas = chooseReplicas(transaction.getMetadata(), TopicKind.OUTPUT);
+            outputShardIds.add(createShard(transaction, TopicKind.OUTPUT, jobId, replicas));
+            changelogShardIds.add(createShard(transaction, TopicKind.CHANGELOG, jobId, replicas));
+        }
+        return new JobShards(List.copyOf(outputShardIds), List.copyOf(changelogShardIds));
+    }
+
+    /**
+     * Chooses a node for one more replica beside {@code replicas}: a live one, on another host if there is one, with the
+     * fewest replicas. Returns null if no node is left.
+     */
+    static @Nullable LogNodeRecord chooseAdditionalReplica(
+            Metadata metadata, List<String> replicas, Predicate<LogNodeRecord> eligible) {
+        List<String> hosts =
+                replicas.stream().map(id -> metadata.getLogNode(id).host()).toList();
+        return metadata.getLogNodes().stream()
+                .filter(node -> node.mode() != NodeMode.REMOVED && !replicas.contains(node.id()) && eligible.test(node))
+                .min(Comparator.comparing((LogNodeRecord node) -> !node.info().alive())
+                        .thenComparing(node -> hosts.contains(node.host()))
+                        .thenComparing(LogNodeRecord::mode)
+                        .thenComparingLong(node ->
+                                countShards(metadata, shard -> shard.replicas().contains(node.id()))))
+                .orElse(null);
+    }
+
+    private static int countShards(Metadata metadata, int partitionCount) {
+        long nodeCount = metadata.getLogNodes().stream()
+                .filter(node -> node.mode() != NodeMode.REMOVED)
+                .count();
+        return (int) Math.max(1, Math.min(nodeCount, partitionCount / MIN_PARTITIONS_PER_SHARD));
+    }
+
+    private static long countShards(Metadata metadata, Predicate<ShardInfo> condition) {
+        return metadata.getShards().stream().filter(condition).count();
+    }
+
+    private static List<LogNodeRecord> chooseReplicas(Metadata metadata, TopicKind kind) {
+        List<String> replicas = new ArrayList<>();
+        metadata.getLogNodes().stream()
+                .filter(node -> node.mode() != NodeMode.REMOVED)
+                .min(Comparator.comparingLong((LogNodeRecord node) ->
+                                countShards(metadata, shard -> shard.kind() == kind && isPreferredLeader(shard, node)))
+                        .thenComparingLong(node -> countShards(metadata, shard -> isPreferredLeader(shard, node))))
+                .ifPresent(node -> replicas.add(node.id()));
+        while (replicas.size() < REPLICA_COUNT) {
+            LogNodeRecord next = chooseAdditionalReplica(metadata, replicas, node -> true);
+            if (next == null) {
+                break;
+            }
+            replicas.add(next.id());
+        }
+        List<LogNodeRecord> nodes = replicas.stream().map(metadata::getLogNode).toList();
+        long aliveCount = nodes.stream().filter(node -> node.info().alive()).count();
+        if (2 * aliveCount <= nodes.size()) {
+            throw new AdminException(
+                    AdminError.Kind.UNAVAILABLE,
+                    "a new shard needs a majority of its replicas, but " + aliveCount + " of " + nodes.size()
+                            + " log nodes are alive");
+        }
+        return nodes;
+    }
+
+    private static boolean isPreferredLeader(ShardInfo shard, LogNodeRecord node) {
+        return shard.replicas().get(0).equals(node.id());
+    }
+
+    private static int createShard(Transaction transaction, TopicKind kind, long jobId, List<LogNodeRecord> replicas) {
+        LogNodeRecord leader = replicas.stream()
+                .filter(node -> node.info().alive())
+                .min(Comparator.comparing(LogNodeRecord::mode))
+                .orElseThrow();
+        int shardId = transaction.getMetadata().getNextShardId();
+        transaction.add(new Change.PutShard(new ShardInfo(
+                shardId,
+                kind,
+                jobId,
+                replicas.stream().map(LogNodeRecord::id).toList(),
+                leader.id(),
+                leader.incarnation(),
+                1,
+                replicas.stream().map(LogNodeRecord::incarnation).toList(),
+                List.of())));
+        return shardId;
+    }
+}

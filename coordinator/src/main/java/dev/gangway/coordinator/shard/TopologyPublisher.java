@@ -1,0 +1,102 @@
+package dev.gangway.coordinator.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Tells workers and log nodes the committed topology, and log nodes the jobs' commits and retention pins. */
+public final class TopologyPublisher {
+    private static final long PIN_INTERVAL_MS = 1_000;
+
+    private final MetadataStore store;
+    private final Membership membership;
+    private final ToLongFunction<Job> restoreWatermarks;
+
+    /** {@code restoreWatermarks} returns the oldest watermark from which a worker may be restoring the job's state. */
+    public TopologyPublisher(
+            LeaderClock clock, MetadataStore store, Membership membership, ToLongFunction<Job> restoreWatermarks) {
+        this.store = store;
+        this.membership = membership;
+        this.restoreWatermarks = restoreWatermarks;
+        clock.repeat(PIN_INTERVAL_MS, () -> sendAssignment(membership.getLogNodes()));
+    }
+
+    /** Log nodes come first, since their fences are on the critical path of a restart. */
+    public void publishTopology() {
+        sendAssignment(membership.getLogNodes());
+        sendTopology(membership.getWorkers());
+    }
+
+    public void publishTopology(Session session) {
+        if (session instanceof LogSession logSession) {
+            sendAssignment(List.of(logSession));
+        } else {
+            sendTopology(List.of(session));
+        }
+    }
+
+    public void publishCommit(Job job) {
+        Session.broadcast(selectRecorded(membership.getLogNodes()), new CoordinatorMessage.Committed(job.toCommit()));
+    }
+
+    private void sendTopology(Collection<? extends Session> workers) {
+        if (store.getCommitted().getClusterId() != null) {
+            Session.broadcast(workers, new CoordinatorMessage.Topology(buildTopology()));
+        }
+    }
+
+    private void sendAssignment(Collection<LogSession> sessions) {
+        List<LogSession> recipients = selectRecorded(sessions);
+        if (recipients.isEmpty()) {
+            return;
+        }
+        List<JobCommit> commits = new ArrayList<>();
+        List<RetentionPin> pins = new ArrayList<>();
+        for (Job job : store.getCommitted().getJobs()) {
+            commits.add(job.toCommit());
+            pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
+        }
+        Session.broadcast(recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins));
+    }
+
+    /**
+     * A restarted log node knows no topology version, and deletes the shards that an assignment does not list. It gets
+     * none before its incarnation is committed, which a deposed leader cannot achieve.
+     */
+    private List<LogSession> selectRecorded(Collection<LogSession> sessions) {
+        List<LogSession> recorded = new ArrayList<>();
+        for (LogSession session : sessions) {
+            LogNodeRecord node = store.getCommitted().findLogNode(session.getNodeId());
+            if (node != null && node.incarnation() == session.getIncarnation()) {
+                recorded.add(session);
+            }
+        }
+        return recorded;
+    }
+
+    private LogTopology buildTopology() {
+        Metadata metadata = store.getCommitted();
+        return new LogTopology(
+                requireNonNull(metadata.getClusterId()),
+                metadata.getTopologyVersion(),
+                metadata.getLogNodes().stream().map(LogNodeRecord::info).toList(),
+                metadata.getTopics().stream().map(Topic::info).toList(),
+                List.copyOf(metadata.getShards()));
+    }
+}
