@@ -1,16 +1,149 @@
 package dev.gangway.cli.node;
 
+import static dev.gangway.cli.node.NodeConfig.addPortOffset;
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.coordinator.Coordinator;
+import dev.gangway.coordinator.CoordinatorConfig;
+import dev.gangway.coordinator.consensus.ConsensusConfig;
+import dev.gangway.coordinator.consensus.RatisMetadataLog;
+import dev.gangway.coordinator.http.AdminHttpConfig;
+import dev.gangway.coordinator.http.AdminHttpServer;
+import dev.gangway.log.LogNode;
+import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.kafka.KafkaEndpoint;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
+import dev.gangway.worker.Worker;
+import dev.gangway.worker.WorkerConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Connects one node's components to real threads, sockets and files. With {@code credentials}, every port uses TLS. */
-public record NodeAssembly(
-        NodeConfig config, Path baseDirectory, @Nullable TlsCredentials credentials) {
-    @SuppressWarnings("DoNotCallSuggester")
+/** Connects one node's components to real threads, sockets and files. They run until the process ends. */
+public final class NodeAssembly {
+    /** The remainder of a worker's heap is for the young generation, buffers and garbage. */
+    private static final double STATE_HEAP_SHARE = 0.7;
+
+    private static final int MAX_LOG_IO_THREADS = 4;
+
+    private final NodeConfig config;
+    private final Path baseDirectory;
+    private final @Nullable TlsCredentials credentials;
+    private final NettyRuntime runtime;
+
+    /** {@code config.dataDir()} is relative to {@code baseDirectory}. With {@code credentials}, every port uses TLS. */
+    public NodeAssembly(NodeConfig config, Path baseDirectory, @Nullable TlsCredentials credentials) {
+        this.config = config;
+        this.baseDirectory = baseDirectory;
+        this.credentials = credentials;
+        runtime = new NettyRuntime(credentials);
+    }
+
     public void startNode() throws IOException {
-        throw CommandException.createFailure("role=" + config.role() + " is not implemented in this build");
+        switch (config.role()) {
+            case COORDINATOR -> startCoordinator();
+            case LOG -> startLogNode();
+            case WORKER -> startWorker();
+        }
+    }
+
+    private void startCoordinator() {
+        Environment environment = runtime.createEnvironment("coordinator", 0);
+        var consensusConfig = new ConsensusConfig(
+                config.id(),
+                config.mapCoordinatorAddresses(NodeConfig.RAFT_PORT_OFFSET),
+                getDataDirectory(),
+                credentials);
+        var coordinatorConfig = new CoordinatorConfig(
+                config.id(),
+                config.mapCoordinatorAddresses(NodeConfig.CONTROL_PORT_OFFSET),
+                config.epochIntervalMs() == null
+                        ? CoordinatorConfig.AUTOMATIC_EPOCH_INTERVAL
+                        : config.epochIntervalMs(),
+                CoordinatorConfig.DEFAULT_REPLICA_REBUILD_DELAY_MS);
+        runOnLoop(environment, () -> {
+            var metadataLog = new RatisMetadataLog(consensusConfig, environment.loop());
+            var coordinator = new Coordinator(coordinatorConfig, environment, metadataLog);
+            coordinator.start();
+            var httpConfig = new AdminHttpConfig(config.id(), config.coordinators(), credentials);
+            new AdminHttpServer(httpConfig, coordinator.getAdminService(), metadataLog).start();
+        });
+    }
+
+    private void startLogNode() throws IOException {
+        int ioThreadCount = Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_IO_THREADS);
+        Environment environment = runtime.createEnvironment("log", ioThreadCount);
+        Address kafkaAddress = config.address();
+        var logConfig = new LogNodeConfig(
+                        config.id(),
+                        kafkaAddress.host(),
+                        addPortOffset(kafkaAddress, NodeConfig.LOG_INTERNAL_PORT_OFFSET),
+                        kafkaAddress,
+                        config.listControlAddresses())
+                .withDiskLimitBytes(
+                        config.diskLimit() == null
+                                ? LogNodeConfig.NO_DISK_LIMIT
+                                : config.diskLimit().bytes());
+        var disk = runtime.openDisk(getDataDirectory(), environment.loop());
+        runOnLoop(environment, () -> {
+            var logNode = new LogNode(logConfig, environment, disk);
+            var endpoint = new KafkaEndpoint(config.id(), kafkaAddress, environment, logNode.getPartitionService());
+            logNode.start();
+            endpoint.start();
+        });
+    }
+
+    private void startWorker() {
+        List<Address> loopAddresses = config.listAddresses();
+        var workerConfig = new WorkerConfig(
+                config.id(),
+                config.address().host(),
+                requireNonNull(config.slots()),
+                loopAddresses,
+                config.listControlAddresses(),
+                computeMemoryLimitBytes());
+        List<Environment> dataLoops = IntStream.range(0, loopAddresses.size())
+                .mapToObj(index -> runtime.createEnvironment("data-" + index, 0))
+                .toList();
+        new Worker(workerConfig, runtime.createEnvironment("control", 0), dataLoops).start();
+    }
+
+    private long computeMemoryLimitBytes() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long largestLimitBytes = (long) (heapBytes * STATE_HEAP_SHARE);
+        ByteSize limit = config.memoryLimit();
+        if (limit != null && limit.bytes() > largestLimitBytes) {
+            throw CommandException.createUsageError("memory_limit=" + limit + " exceeds the "
+                    + ByteSize.formatBytes(largestLimitBytes) + " that a heap of " + ByteSize.formatBytes(heapBytes)
+                    + " permits; raise -Xmx in GANGWAY_JAVA_OPTIONS");
+        }
+        return limit == null ? largestLimitBytes : limit.bytes();
+    }
+
+    private Path getDataDirectory() {
+        return baseDirectory.resolve(requireNonNull(config.dataDir())).normalize();
+    }
+
+    /** Waits for {@code startup}, so that a port in use or a bad data directory is reported as the command's error. */
+    private static void runOnLoop(Environment environment, Runnable startup) {
+        try {
+            CompletableFuture.runAsync(startup, environment.loop()::execute).join();
+        } catch (CompletionException error) {
+            if (error.getCause() instanceof UncheckedIOException || error.getCause() instanceof IllegalStateException) {
+                throw CommandException.createFailure(
+                        String.valueOf(error.getCause().getMessage()));
+            }
+            throw error;
+        }
     }
 }
