@@ -104,7 +104,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void write(String path, long position, ByteBuf data, Callback callback) {
         Path file = directory.resolve(path);
-        mutations.submit(file, createTask(releaseAfter(data, () -> directory.write(file, position, data)), callback));
+        ByteBuf bytes = data.slice(); // The caller may have retained data, and may move its indexes.
+        mutations.submit(file, createTask(releaseAfter(bytes, () -> directory.write(file, position, bytes)), callback));
     }
 
     @Override
