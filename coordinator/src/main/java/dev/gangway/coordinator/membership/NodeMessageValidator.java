@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.MalformedFrameException;
@@ -57,6 +58,8 @@ final class NodeMessageValidator {
             return request.consumerGroup() != null && hasNoNull(request.offsets());
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             return request.consumerGroup() != null;
+        } else if (message instanceof NodeMessage.StoreMembership request) {
+            return isName(request.consumerGroup()) && isValidMembership(request.membership());
         }
         return true;
     }
@@ -64,6 +67,18 @@ final class NodeMessageValidator {
     private static boolean isValidProgress(NodeMessage.MemberProgress progress) {
         return hasNoNull(progress.waitingFor())
                 && (progress.metrics() == null || progress.metrics().rowCountByStageId() != null);
+    }
+
+    private static boolean isValidMembership(@Nullable GroupMembership membership) {
+        return membership != null
+                && membership.protocolType() != null
+                && membership.protocolName() != null
+                && matchAll(
+                        membership.members(),
+                        member -> isName(member.id())
+                                && member.clientId() != null
+                                && member.subscription() != null
+                                && member.assignment() != null);
     }
 
     private static boolean isName(@Nullable String name) {

@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.control.GroupMembership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,13 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.deleteConsumerGroup(name);
+        }
+    }
+
+    record PutGroupMembership(String name, GroupMembership membership) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putGroupMembership(name, membership);
         }
     }
 

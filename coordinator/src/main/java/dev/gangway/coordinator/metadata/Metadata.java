@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.GroupMembership;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ public final class Metadata {
     private final Map<Integer, Topic> topics = new TreeMap<>();
     private final Map<Long, Job> jobs = new TreeMap<>();
     private final Map<String, ConsumerGroup> consumerGroups = new TreeMap<>();
+    private final GroupMemberships groupMemberships = new GroupMemberships();
     private final Set<String> requestIds = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private long lastCommandId;
@@ -46,6 +48,7 @@ public final class Metadata {
         snapshot.topics().forEach(this::putTopic);
         snapshot.jobs().forEach(this::putJob);
         snapshot.consumerGroups().forEach(group -> consumerGroups.put(group.name(), group));
+        snapshot.groupMemberships().forEach(this::putGroupMembership);
         requestIds.addAll(snapshot.requestIds());
         clusterId = snapshot.clusterId();
         lastCommandId = snapshot.lastCommandId();
@@ -73,6 +76,7 @@ public final class Metadata {
                 List.copyOf(topics.values()),
                 List.copyOf(jobs.values()),
                 List.copyOf(consumerGroups.values()),
+                groupMemberships.toSnapshot(),
                 List.copyOf(requestIds));
     }
 
@@ -207,6 +211,10 @@ public final class Metadata {
         return consumerGroups.get(name);
     }
 
+    public @Nullable GroupMembership findGroupMembership(String name) {
+        return groupMemberships.findMembership(name);
+    }
+
     public boolean hasRequest(String requestId) {
         return requestIds.contains(requestId);
     }
@@ -289,6 +297,10 @@ public final class Metadata {
 
     void deleteConsumerGroup(String name) {
         consumerGroups.remove(name);
+    }
+
+    void putGroupMembership(String name, GroupMembership membership) {
+        groupMemberships.putMembership(name, membership);
     }
 
     void recordRequest(String requestId) {

@@ -1,7 +1,9 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.control.GroupMembership;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link Metadata}. */
@@ -20,4 +22,5 @@ record Snapshot(
         List<Topic> topics,
         List<Job> jobs,
         List<ConsumerGroup> consumerGroups,
+        Map<String, GroupMembership> groupMemberships,
         List<String> requestIds) {}

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Answers the requests that log nodes forward for Kafka clients: topic changes and consumer offsets. Every successful
+ * Answers the requests that log nodes forward for Kafka clients: topic changes and consumer groups. Every successful
  * answer, that of a read too, follows a commit, so a deposed leader gives none.
  */
 public final class KafkaRequestHandler {
@@ -45,26 +45,31 @@ public final class KafkaRequestHandler {
     /** Ignores messages that are not requests. */
     public void handleMessage(LogSession session, NodeMessage message) {
         if (message instanceof NodeMessage.CreateTopic request) {
-            execute(session, request.requestId(), () -> createTopic(request), List::of);
+            execute(session, request.requestId(), () -> createTopic(request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
-            execute(session, request.requestId(), () -> deleteTopic(request), List::of);
+            execute(session, request.requestId(), () -> deleteTopic(request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
-            execute(session, request.requestId(), () -> commitOffsets(request), List::of);
+            execute(session, request.requestId(), () -> commitOffsets(request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             execute(session, request.requestId(), List::of, () -> fetchOffsets(request));
+        } else if (message instanceof NodeMessage.StoreMembership request) {
+            execute(
+                    session,
+                    request.requestId(),
+                    () -> List.of(new Change.PutGroupMembership(request.consumerGroup(), request.membership())));
         }
     }
 
-    private void execute(
-            LogSession session,
-            long requestId,
-            Supplier<List<Change>> decision,
-            Supplier<List<ConsumerOffset>> result) {
+    private void execute(LogSession session, long requestId, Supplier<List<Change>> decision) {
+        execute(session, requestId, decision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
+    }
+
+    private void execute(LogSession session, long requestId, Supplier<List<Change>> decision, Supplier<Reply> result) {
         try {
             if (store.isBacklogged()) {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
-            store.propose(decision.get(), () -> session.send(new Reply(requestId, Reply.Status.OK, "", result.get())));
+            store.propose(decision.get(), () -> session.send(result.get()));
         } catch (AdminException e) {
             Reply.Status status =
                     switch (e.getError().kind()) {
@@ -169,8 +174,13 @@ public final class KafkaRequestHandler {
         }
     }
 
-    private List<ConsumerOffset> fetchOffsets(NodeMessage.FetchOffsets request) {
+    private Reply fetchOffsets(NodeMessage.FetchOffsets request) {
         ConsumerGroup group = store.getCommitted().findConsumerGroup(request.consumerGroup());
-        return group == null ? List.of() : group.offsets();
+        return new Reply(
+                request.requestId(),
+                Reply.Status.OK,
+                "",
+                group == null ? List.of() : group.offsets(),
+                store.getCommitted().findGroupMembership(request.consumerGroup()));
     }
 }

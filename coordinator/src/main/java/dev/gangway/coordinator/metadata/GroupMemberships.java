@@ -1,0 +1,57 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.control.GroupMembership;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memberships of the consumer groups that have members. At a limit the oldest are dropped, which costs such a group
+ * a rebalance when it next moves to another log node.
+ */
+final class GroupMemberships {
+    static final int MAX_GROUP_COUNT = 4096;
+    private static final long MAX_TOTAL_BYTES = 16 << 20;
+    private static final long BYTES_PER_MEMBER = 128;
+
+    /** From the oldest to the newest. */
+    private final Map<String, GroupMembership> memberships = new LinkedHashMap<>();
+
+    private long totalBytes;
+
+    @Nullable
+    GroupMembership findMembership(String group) {
+        return memberships.get(group);
+    }
+
+    void putMembership(String group, GroupMembership membership) {
+        GroupMembership replaced = memberships.remove(group);
+        totalBytes -= replaced == null ? 0 : estimateBytes(replaced);
+        if (!membership.members().isEmpty()) {
+            memberships.put(group, membership);
+            totalBytes += estimateBytes(membership);
+        }
+        Iterator<GroupMembership> oldest = memberships.values().iterator();
+        while (memberships.size() > MAX_GROUP_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+            totalBytes -= estimateBytes(oldest.next());
+            oldest.remove();
+        }
+    }
+
+    Map<String, GroupMembership> toSnapshot() {
+        return new LinkedHashMap<>(memberships);
+    }
+
+    private static long estimateBytes(GroupMembership membership) {
+        long size = (long) membership.protocolType().length()
+                + membership.protocolName().length();
+        for (GroupMembership.Member member : membership.members()) {
+            size += BYTES_PER_MEMBER
+                    + member.clientId().length()
+                    + member.subscription().length
+                    + member.assignment().length;
+        }
+        return size;
+    }
+}

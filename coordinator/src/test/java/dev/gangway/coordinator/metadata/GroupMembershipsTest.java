@@ -1,0 +1,39 @@
+package dev.gangway.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.control.GroupMembership;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GroupMembershipsTest {
+    private static final GroupMembership MEMBERSHIP = new GroupMembership(
+            7,
+            "consumer",
+            "range",
+            List.of(new GroupMembership.Member("id", "client", 1, 2, new byte[] {3}, new byte[] {4})));
+
+    private final Metadata metadata = new Metadata();
+
+    @Test
+    void dropsTheOldestMembershipAlsoAfterASnapshot() {
+        for (int index = GroupMemberships.MAX_GROUP_COUNT; index > 0; index--) {
+            metadata.putGroupMembership("group-" + index, MEMBERSHIP);
+        }
+        Metadata restored =
+                new Metadata(MetadataCodec.decode(MetadataCodec.encode(metadata.toSnapshot()), Snapshot.class));
+        restored.putGroupMembership("new", MEMBERSHIP);
+        assertThat(restored.findGroupMembership("group-" + GroupMemberships.MAX_GROUP_COUNT))
+                .isNull();
+        assertThat(restored.findGroupMembership("group-1"))
+                .usingRecursiveComparison()
+                .isEqualTo(MEMBERSHIP);
+    }
+
+    @Test
+    void forgetsAGroupWithoutMembers() {
+        metadata.putGroupMembership("group", MEMBERSHIP);
+        metadata.putGroupMembership("group", new GroupMembership(8, "consumer", "range", List.of()));
+        assertThat(metadata.findGroupMembership("group")).isNull();
+    }
+}
