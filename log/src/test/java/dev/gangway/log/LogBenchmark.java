@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 public final class LogBenchmark {
     private static final int PADDING_BYTES = 2_250;
     private static final int BATCHES_PER_APPEND = 12;
+    private static final int MAX_IN_FLIGHT_BATCHES = 10_000;
     private static final long MS = 1_000_000;
 
     private final List<Environment> environments = new ArrayList<>();
@@ -80,8 +81,8 @@ public final class LogBenchmark {
             coordinator.setPins();
             client.loop().schedule(startNs - System.nanoTime(), () -> {
                 startAppends(client, new Address("127.0.0.1", port + 2), OUTPUT_TOPIC, coordinator);
-                environments.get(0).loop().execute(() -> produce(0, 0));
-                environments.get(1).loop().execute(() -> produce(1, 0));
+                environments.get(0).loop().execute(() -> produce(0, new Load()));
+                environments.get(1).loop().execute(() -> produce(1, new Load()));
             });
         });
         TimeUnit.NANOSECONDS.sleep(measureNs - System.nanoTime());
@@ -106,31 +107,48 @@ public final class LogBenchmark {
                 .toArray();
     }
 
-    private void produce(int nodeIndex, int firstSequence) {
+    /** Sends the batches that are due. Those beyond the in-flight limit are skipped, which lowers the reported rate. */
+    private void produce(int nodeIndex, Load load) {
         ByteBuf batch = TestBatches.create(1, 0, 0, 1, 0, 0, PADDING_BYTES);
-        int sequence = firstSequence;
-        for (; sequence < (System.nanoTime() - startNs) * batchesPerShardAndNs; sequence++) {
+        for (long count = load.takeDueCount(batchesPerShardAndNs, 1); count > 0; count--) {
             long sentNs = System.nanoTime();
+            int sequence = load.nextSequence++;
             batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, sequence / 2);
             services.get(nodeIndex)
                     .produce(1, INPUT_TOPIC, nodeIndex * 2 + sequence % 2, batch.retainedSlice(), result -> {
+                        load.acknowledgedCount++;
                         if (result.status() == Status.OK && sentNs > measureNs) {
                             produceLatenciesNs.add(System.nanoTime() - sentNs);
                         }
                     });
         }
-        int nextSequence = sequence;
         if (System.nanoTime() < endNs) {
-            environments.get(nodeIndex).loop().schedule(MS, () -> produce(nodeIndex, nextSequence));
+            environments.get(nodeIndex).loop().schedule(MS, () -> produce(nodeIndex, load));
+        }
+    }
+
+    private final class Load {
+        int nextSequence;
+        int acknowledgedCount;
+        long dueCount;
+
+        long takeDueCount(double batchesPerNs, int batchesPerRequest) {
+            long previousCount = dueCount;
+            dueCount = (long) ((System.nanoTime() - startNs) * batchesPerNs / batchesPerRequest);
+            return Math.min(
+                    dueCount - previousCount,
+                    MAX_IN_FLIGHT_BATCHES / batchesPerRequest - (nextSequence - acknowledgedCount));
         }
     }
 
     /** The request id is the send time. An epoch is committed once an append of the next one is acknowledged. */
     private void startAppends(Environment client, Address leader, int topicId, FakeCoordinator coordinator) {
+        Load load = new Load();
         Connection connection = client.network().connect(leader, new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
                 if (LogResponse.CODEC.decode(frame) instanceof LogResponse.Appended appended) {
+                    load.acknowledgedCount++;
                     if (appended.requestId() > measureNs) {
                         appendLatenciesNs.add(System.nanoTime() - appended.requestId());
                     }
@@ -148,30 +166,28 @@ public final class LogBenchmark {
         for (int index = 0; index < BATCHES_PER_APPEND; index++) {
             payload.writeBytes(TestBatches.create(-1, -1, -1, 1, 0, 0, PADDING_BYTES));
         }
-        append(client, connection, topicId, payload, 0);
+        append(client, connection, topicId, payload, load);
     }
 
     private long findEpoch(long timeNs) {
         return 1 + (timeNs - startNs) / (25 * MS);
     }
 
-    private void append(Environment client, Connection connection, int topicId, ByteBuf payload, long firstSequence) {
+    private void append(Environment client, Connection connection, int topicId, ByteBuf payload, Load load) {
         int[] topicIds =
                 IntStream.generate(() -> topicId).limit(BATCHES_PER_APPEND).toArray();
         int[] partitions =
                 IntStream.range(0, BATCHES_PER_APPEND).map(index -> index % 2).toArray();
-        long sequence = firstSequence;
-        for (; sequence < (System.nanoTime() - startNs) * batchesPerShardAndNs * 2 / BATCHES_PER_APPEND; sequence++) {
+        for (long count = load.takeDueCount(2 * batchesPerShardAndNs, BATCHES_PER_APPEND); count > 0; count--) {
             long nowNs = System.nanoTime();
-            LogRequest request =
-                    new LogRequest.Append(nowNs, OUTPUT_SHARD, 1, findEpoch(nowNs), 0, sequence, topicIds, partitions);
+            LogRequest request = new LogRequest.Append(
+                    nowNs, OUTPUT_SHARD, 1, findEpoch(nowNs), 0, load.nextSequence++, topicIds, partitions);
             connection.send(LogRequest.CODEC
                     .encode(client.network().getAllocator(), request, payload.readableBytes())
                     .writeBytes(payload.slice()));
         }
-        long nextSequence = sequence;
         if (System.nanoTime() < endNs) {
-            client.loop().schedule(MS, () -> append(client, connection, topicId, payload, nextSequence));
+            client.loop().schedule(MS, () -> append(client, connection, topicId, payload, load));
         }
     }
 

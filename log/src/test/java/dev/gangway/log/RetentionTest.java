@@ -92,18 +92,35 @@ class RetentionTest {
     }
 
     @Test
-    void fullDiskRefusesProducersAndDeletesNothing() {
+    void diskFilledByAnotherProgramRefusesProducersAndDeletesNothing() {
         LogCluster cluster = new LogCluster(8);
         cluster.produceBatches(0, 100);
         for (String nodeId : cluster.getNodeIds()) {
             SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
-            disk.setTotalBytes(disk.getUsedBytes() + 50_000);
+            disk.writeFile("ballast", new byte[1 << 20]);
+            disk.setTotalBytes(disk.getUsedBytes() + 20_000);
+            cluster.getHost(nodeId).restart();
         }
+        cluster.awaitHealthy();
         cluster.runForMs(2_000);
 
         assertThat(cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0))
                         .status())
                 .isEqualTo(Status.NO_SPACE);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    @Test
+    void oneEmptyReplicaWithFullDiskNeitherTrimsNorRefuses() {
+        LogCluster cluster = new LogCluster(9);
+        cluster.produceBatches(0, 100);
+        cluster.getHost("log2").kill();
+        cluster.getHost("log2").getDisk().wipe();
+        cluster.getHost("log2").getDisk().setFull(true);
+        cluster.getHost("log2").restart();
+        cluster.runForMs(3_000);
+
+        cluster.produceBatches(0, 1);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(101);
     }
 }

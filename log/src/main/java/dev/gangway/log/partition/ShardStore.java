@@ -61,6 +61,7 @@ public final class ShardStore {
         commitThrough(Long.MAX_VALUE);
         sealOpenSegment();
         index.addSealedSegment(segment);
+        commitPosition = segment.getEndPosition();
         log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
     }
 

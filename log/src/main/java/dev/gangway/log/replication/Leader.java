@@ -316,7 +316,8 @@ public final class Leader {
         return term;
     }
 
+    /** Before the election ends, what earlier leaders committed, so that a copying follower can seal its indexes. */
     long getCommitPosition() {
-        return commitPosition;
+        return store.getCommitPosition();
     }
 }

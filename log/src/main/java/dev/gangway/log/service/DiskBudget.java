@@ -22,8 +22,8 @@ final class DiskBudget {
     private final Disk disk;
     private final long limitBytes;
 
-    /** Never decreases, so another program that fills the disk makes the node refuse input, not delete it. */
-    private long capacityBytes;
+    /** Never decreases, even at a restart, so another program that fills the disk causes refusals, not deletions. */
+    private long diskBytes;
 
     private SpaceReport report = new SpaceReport(Long.MAX_VALUE, Long.MAX_VALUE, false);
 
@@ -34,8 +34,8 @@ final class DiskBudget {
 
     void update(Collection<Replica> replicas) {
         long usedBytes = replicas.stream().mapToLong(Replica::getSizeBytes).sum();
-        long availableBytes = Math.min(disk.getTotalBytes(), usedBytes + disk.getFreeBytes());
-        capacityBytes = Math.max(capacityBytes, Math.min(limitBytes, availableBytes));
+        diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
+        long capacityBytes = getCapacityBytes();
         long[] inputSizes = getSortedSizes(replicas, TopicKind.INPUT);
         boolean full = Arrays.stream(inputSizes).sum() > MAX_PINNED_INPUT_SHARE * capacityBytes
                 || usedBytes > MAX_TOTAL_SHARE * capacityBytes
@@ -77,10 +77,18 @@ final class DiskBudget {
     }
 
     long getCapacityBytes() {
-        return capacityBytes;
+        return Math.min(limitBytes, Math.min(diskBytes, disk.getTotalBytes()));
+    }
+
+    long getDiskBytes() {
+        return diskBytes;
+    }
+
+    void restoreDiskBytes(long bytes) {
+        diskBytes = bytes;
     }
 
     long getFreeBytes(long usedBytes) {
-        return Math.max(0, Math.min(disk.getFreeBytes(), capacityBytes - usedBytes));
+        return Math.max(0, Math.min(disk.getFreeBytes(), getCapacityBytes() - usedBytes));
     }
 }

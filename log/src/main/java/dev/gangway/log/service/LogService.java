@@ -56,6 +56,7 @@ public final class LogService implements CoordinatorSession.Listener {
     public void start() throws IOException {
         metadata = NodeMetadata.read(disk);
         metadataWritten = true;
+        services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
         shards.scanDisk();
         node.getEnvironment()
                 .network()
@@ -117,7 +118,8 @@ public final class LogService implements CoordinatorSession.Listener {
         }
         boolean current = metadata == null || topology.version() >= metadata.topologyVersion();
         if (metadata == null || topology.version() > metadata.topologyVersion()) {
-            metadata = new NodeMetadata(topology.clusterId(), topology.version());
+            metadata = new NodeMetadata(
+                    topology.clusterId(), topology.version(), services.budget().getDiskBytes());
             metadataWritten = false;
         }
         writeMetadata();

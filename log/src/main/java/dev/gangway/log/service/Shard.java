@@ -116,7 +116,7 @@ final class Shard {
         }
     }
 
-    /** Returns the shard's size limit on the replica with the least space. */
+    /** Returns the size limit that a majority can hold. One replica with a full disk must not trim all three. */
     private long updateSpace() {
         List<SpaceReport> reports = services.collectSpace(getInfo());
         long fullCount = reports.stream().filter(SpaceReport::full).count();
@@ -127,7 +127,9 @@ final class Shard {
                         getInfo().kind() == TopicKind.INPUT
                                 ? SpaceReport::inputShardLimitBytes
                                 : SpaceReport::outputShardLimitBytes)
-                .min()
+                .sorted()
+                .skip((getInfo().replicas().size() - 1) / 2)
+                .findFirst()
                 .orElse(Long.MAX_VALUE);
         replica.setSegmentBytes(retention.limitSegmentBytes(configuredSegmentBytes, limitBytes));
         return limitBytes;

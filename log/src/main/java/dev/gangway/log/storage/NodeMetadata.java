@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The file that identifies a log node's data directory.
  *
  * @param topologyVersion the newest topology that the node has applied. An older one never deletes a shard
+ * @param diskBytes the most disk space that was ever available to the node
  */
-public record NodeMetadata(String clusterId, long topologyVersion) {
+public record NodeMetadata(String clusterId, long topologyVersion, long diskBytes) {
     private static final String PATH = "node.meta";
     private static final int MAX_BYTES = 4096;
 
@@ -34,14 +35,18 @@ public record NodeMetadata(String clusterId, long topologyVersion) {
             long topologyVersion = data.writerIndex(data.getInt(0))
                     .skipBytes(Envelope.HEADER_BYTES)
                     .readLong();
-            return new NodeMetadata(data.toString(StandardCharsets.UTF_8), topologyVersion);
+            long diskBytes = data.readLong();
+            return new NodeMetadata(data.toString(StandardCharsets.UTF_8), topologyVersion, diskBytes);
         } finally {
             data.release();
         }
     }
 
     public void write(Disk disk, Disk.Callback callback) {
-        ByteBuf data = Unpooled.buffer().writeZero(Envelope.HEADER_BYTES).writeLong(topologyVersion);
+        ByteBuf data = Unpooled.buffer()
+                .writeZero(Envelope.HEADER_BYTES)
+                .writeLong(topologyVersion)
+                .writeLong(diskBytes);
         data.writeCharSequence(clusterId, StandardCharsets.UTF_8);
         Envelope.seal(data);
         disk.replace(PATH, data, callback);
