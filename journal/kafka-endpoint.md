@@ -24,7 +24,8 @@ snappy stream allocates whatever size a block declares: 5 bytes could have reque
 declared sizes are therefore summed first. Kafka's generated request parsers have the same kind of fault, since they
 limit a list's length only by the bytes that remain; `RequestReader` caps lengths and the field count.
 One run of 500,000 mutated requests, and of 500,000 mutated batches per codec, found no escaped exception and no accepted
-batch that the Java consumer's parser refuses.
+batch that the Java consumer's parser refuses. The fuzzer missed one crash that we found by reading: a 32 KB topic name of
+invalid UTF-8 grows when it is decoded, and the encoder then throws on the response that echoes it. Strings are now decoded strictly.
 
 ## Fetch
 

@@ -179,6 +179,19 @@ class WireProtocolTest {
     }
 
     @Test
+    void closesTheConnectionOfANameThatCannotBeEchoed() {
+        RawClient client = connect();
+        MetadataRequestData request = new MetadataRequestData()
+                .setTopics(
+                        List.of(new MetadataRequestData.MetadataRequestTopic().setName("a".repeat(Short.MAX_VALUE))));
+        byte[] frame = client.encode(request, 8);
+        Arrays.fill(frame, 100, 200, (byte) 0xff);
+        client.send(frame);
+        simulator.runUntil(client::isClosed, Duration.ofSeconds(1));
+        assertThat(client.getResponseCount()).isZero();
+    }
+
+    @Test
     void rebalancesWithoutAMemberWhoseSessionExpires() {
         RawClient first = connect();
         JoinGroupResponseData firstJoin = call(first, createJoin(), 3, JoinGroupResponseData.class);

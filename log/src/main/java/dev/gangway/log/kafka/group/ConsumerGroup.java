@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsumerGroup {
     private static final int MAX_MEMBER_COUNT = 1024;
-    private static final long MAX_GROUP_BYTES = 2 << 20;
+
+    /** With the assignments, a membership has to fit into one entry of the metadata log. */
+    private static final long MAX_GROUP_BYTES = 1 << 20;
+
     private static final long UNUSED_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** Lets consumers that start together share the first rebalance. */

@@ -11,11 +11,12 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a {@link ConsumerGroup}, with the request that it is waiting on, if any. */
 final class GroupMember {
-    private static final int OVERHEAD_BYTES = 256;
+    private static final int OVERHEAD_BYTES = 128;
     private static final byte[] NO_ASSIGNMENT = new byte[0];
 
     private final String id;
@@ -68,7 +69,7 @@ final class GroupMember {
     }
 
     long getSizeInBytes() {
-        long size = (long) OVERHEAD_BYTES + clientId.length() + assignment.length;
+        long size = (long) OVERHEAD_BYTES + Utils.utf8Length(clientId) + assignment.length;
         for (Map.Entry<String, byte[]> entry : subscriptions.entrySet()) {
             size += OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length;
         }

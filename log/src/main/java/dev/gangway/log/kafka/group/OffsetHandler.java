@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class OffsetHandler {
     private static final int MAX_METADATA_LENGTH = 4096;
 
+    /** A commit has to fit into one entry of the metadata log. */
+    private static final int MAX_OFFSETS_PER_COMMIT = 1 << 14;
+
     private final GroupRegistry groups;
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -85,6 +88,8 @@ public final class OffsetHandler {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
                 } else if (metadata.length() > MAX_METADATA_LENGTH) {
                     result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+                } else if (offsets.size() == MAX_OFFSETS_PER_COMMIT) {
+                    result.setErrorCode(Errors.INVALID_COMMIT_OFFSET_SIZE.code());
                 } else {
                     offsets.add(new ConsumerOffset(topic.id(), index, partition.committedOffset(), metadata));
                     acceptedResults.add(result);

@@ -2,6 +2,9 @@ package dev.gangway.log.kafka.wire;
 
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -82,6 +85,19 @@ final class RequestReader extends ByteBufferAccessor {
         MemoryRecords records = super.readRecords(length);
         recordsPositions.put(records, position);
         return records;
+    }
+
+    /** Replacement characters would triple a string's size, beyond what a response can echo. */
+    @Override
+    public String readString(int length) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(readArray(length)))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException("a string is not valid UTF-8", e);
+        }
     }
 
     /** The parsers use this only as the limit of an array's length. */
