@@ -5,6 +5,7 @@ import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.Output;
+import dev.gangway.cli.run.RunCommand;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobFileException;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Parameters;
 /** The {@code job} commands. */
 @Command(
         name = "job",
+        subcommands = RunCommand.class,
         description = "Submit, inspect and change jobs.",
         footer = EXAMPLE + "job submit --dir /tmp/gangway examples/card-velocity.yaml")
 public final class JobCommand {

@@ -4,13 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.operators.format.TimeParser;
+import dev.gangway.protocol.job.AvroSchemas;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.temporal.ChronoUnit;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -19,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -94,7 +95,9 @@ final class AvroJsonConverter {
                 requireType(json, json.isNull() || json.isMissingNode(), schema, field);
                 yield null;
             }
-            case BOOLEAN -> requireType(json, json.isBoolean(), schema, field).booleanValue();
+            case BOOLEAN ->
+                Boolean.valueOf(requireType(json, json.asText().matches("(?i)true|false"), schema, field)
+                        .asText());
             default -> {
                 String text = requireType(json, json.isTextual() || json.isNumber(), schema, field)
                         .asText();
@@ -144,8 +147,9 @@ final class AvroJsonConverter {
 
     private static Object parseScalar(String text, Schema schema) {
         return switch (schema.getType()) {
-            case INT -> Integer.valueOf(text);
-            case LONG -> Long.valueOf(text.contains("T") ? parseTimestamp(text, schema) : Long.parseLong(text));
+            case INT -> Integer.valueOf(new BigDecimal(text).intValueExact());
+            case LONG ->
+                Long.valueOf(text.contains(":") ? parseTimestamp(text, schema) : new BigDecimal(text).longValueExact());
             case FLOAT -> Float.valueOf(text);
             case DOUBLE -> Double.valueOf(text);
             case BYTES -> ByteBuffer.wrap(HexFormat.of().parseHex(text));
@@ -157,9 +161,10 @@ final class AvroJsonConverter {
     }
 
     private static long parseTimestamp(String text, Schema schema) {
-        ChronoUnit unit =
-                schema.getLogicalType() instanceof LogicalTypes.TimestampMicros ? ChronoUnit.MICROS : ChronoUnit.MILLIS;
-        return unit.between(Instant.EPOCH, OffsetDateTime.parse(text).toInstant());
+        long unitsPerMs = AvroSchemas.findTimeUnitsPerMs(schema).orElse(1);
+        Instant time = TimeParser.parseIsoTime(text);
+        return Math.multiplyExact(time.toEpochMilli(), unitsPerMs)
+                + time.get(ChronoField.NANO_OF_SECOND) % 1_000_000 * unitsPerMs / 1_000_000;
     }
 
     private static Object requireValid(Object datum, Schema schema) {

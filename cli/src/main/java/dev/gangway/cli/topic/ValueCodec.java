@@ -14,22 +14,22 @@ import org.jspecify.annotations.Nullable;
  * Converts between a line of JSON and a record value in a topic's format. An invalid value causes an {@link
  * IllegalArgumentException} whose message does not contain it.
  */
-final class ValueCodec {
+public final class ValueCodec {
     private final ObjectMapper mapper = new ObjectMapper()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
     private final @Nullable AvroJsonConverter avro;
 
-    ValueCodec(TopicSchema schema) {
+    public ValueCodec(TopicSchema schema) {
         avro = schema.schema() == null ? null : new AvroJsonConverter(AvroSchemas.parseSchema(schema.schema()));
     }
 
-    byte[] encodeValue(String line) throws IOException {
+    public byte[] encodeValue(String line) throws IOException {
         byte[] text = line.getBytes(UTF_8);
         JsonNode object = parseObject(text);
         return avro == null ? text : avro.encodeAvro(object);
     }
 
-    JsonNode decodeValue(byte @Nullable [] value) {
+    public JsonNode decodeValue(byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
         }

@@ -3,11 +3,11 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  * Parses epoch milliseconds, or ISO 8601 with an offset. Fractions of a millisecond are rounded down. An ISO time with
  * the minute and the offset of a recent one is parsed without allocation.
  */
-final class TimeParser {
+public final class TimeParser {
     private static final int MAX_TEXT_BYTES = 64;
     private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
     private static final DateTimeFormatter ISO_TIME = new DateTimeFormatterBuilder()
@@ -76,6 +76,11 @@ final class TimeParser {
         return epochMs;
     }
 
+    /** Throws {@link DateTimeException} unless {@code text} is ISO 8601 with an offset. A space may replace the T. */
+    public static Instant parseIsoTime(String text) {
+        return OffsetDateTime.parse(text.replace(' ', 'T'), ISO_TIME).toInstant();
+    }
+
     private static boolean isDigit(byte character) {
         return character >= '0' && character <= '9';
     }
@@ -90,10 +95,7 @@ final class TimeParser {
             return (long) Math.floor(Double.parseDouble(text));
         }
         try {
-            return OffsetDateTime.parse(text.replace(' ', 'T'), ISO_TIME)
-                    .truncatedTo(ChronoUnit.MILLIS)
-                    .toInstant()
-                    .toEpochMilli();
+            return parseIsoTime(text).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw createFailure();
         }

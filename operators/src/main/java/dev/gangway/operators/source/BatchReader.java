@@ -30,7 +30,7 @@ final class BatchReader {
         summary.reset(
                 batches.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
                 appendTimeMs,
-                batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET) == 0,
+                batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),
                 (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0);
 
         String batchFailure = null;

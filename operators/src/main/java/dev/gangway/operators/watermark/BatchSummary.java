@@ -6,7 +6,7 @@ import dev.gangway.protocol.job.Watermarks;
 public final class BatchSummary {
     long producerId;
     long appendTimeMs;
-    boolean firstOfProducer;
+    int baseSequence;
     boolean allPartitions;
 
     /** The oldest event time that was not late, or the append time. A copy of an old event says nothing about delay. */
@@ -18,13 +18,14 @@ public final class BatchSummary {
     /**
      * Begins a batch.
      *
-     * @param firstOfProducer whether it is the producer's first batch in the partition
+     * @param baseSequence 0 for a producer's first batch in the partition; negative if the producer is not idempotent,
+     *     in which case {@code producerId} names its connection
      * @param allPartitions whether it has {@code RecordBatches.ALL_PARTITIONS_FLAG}
      */
-    public void reset(long producerId, long appendTimeMs, boolean firstOfProducer, boolean allPartitions) {
+    public void reset(long producerId, long appendTimeMs, int baseSequence, boolean allPartitions) {
         this.producerId = producerId;
         this.appendTimeMs = appendTimeMs;
-        this.firstOfProducer = firstOfProducer;
+        this.baseSequence = baseSequence;
         this.allPartitions = allPartitions;
         oldestOnTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;

@@ -6,6 +6,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -82,7 +83,25 @@ final class LiveWatermark implements PartitionWatermark {
             sender = new ProducerActivity(source, batch);
             producers.add(sender);
         }
+        boolean activeBefore = sender.hasBeenActive();
         sender.observeBatch(batch, lastOutageMs);
+        if (!activeBefore && sender.hasBeenActive()) {
+            replacePredecessor(sender);
+        }
+    }
+
+    /**
+     * Lets a producer that is not idempotent end the wait for its earlier connection. It is unknown which one that was,
+     * so the one that is furthest behind holds the watermark until all have a successor.
+     */
+    private void replacePredecessor(ProducerActivity successor) {
+        producers.stream()
+                .filter(successor::maySucceed)
+                .max(Comparator.comparingLong(ProducerActivity::getNewestTimeMs))
+                .ifPresent(predecessor -> {
+                    producers.remove(predecessor);
+                    successor.inheritProtection();
+                });
     }
 
     @Override

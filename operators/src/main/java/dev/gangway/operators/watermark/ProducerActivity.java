@@ -33,6 +33,10 @@ final class ProducerActivity {
 
     private final JobSpec.Source source;
     private final long producerId;
+
+    /** Whether the id names a connection, so that the producer returns from a failover under another id. */
+    private final boolean anonymous;
+
     private long lastAppendMs;
     private long newestTimeMs = Watermarks.MIN;
 
@@ -49,15 +53,17 @@ final class ProducerActivity {
     ProducerActivity(JobSpec.Source source, BatchSummary firstBatch) {
         this.source = source;
         producerId = firstBatch.producerId;
+        anonymous = firstBatch.baseSequence < 0;
         lastAppendMs = firstBatch.appendTimeMs;
         lastProgressMs = firstBatch.appendTimeMs;
-        creditMs = firstBatch.firstOfProducer ? INITIAL_CREDIT_MS : 0;
+        creditMs = firstBatch.baseSequence == 0 ? INITIAL_CREDIT_MS : 0;
     }
 
     /** Reads the output of {@link #writeState}. */
     ProducerActivity(JobSpec.Source source, ByteReader input, long clockMs) {
         this.source = source;
         producerId = input.readZigzag();
+        anonymous = input.readByte() != 0;
         lastAppendMs = clockMs - input.readZigzag();
         newestTimeMs = clockMs - input.readZigzag();
         lastProgressMs = clockMs - input.readZigzag();
@@ -69,6 +75,7 @@ final class ProducerActivity {
 
     void writeState(ByteWriter output, long clockMs) {
         output.writeZigzag(producerId);
+        output.writeByte(anonymous ? 1 : 0);
         output.writeZigzag(clockMs - lastAppendMs);
         output.writeZigzag(clockMs - newestTimeMs);
         output.writeZigzag(clockMs - lastProgressMs);
@@ -98,6 +105,22 @@ final class ProducerActivity {
         return clockMs - lastAppendMs > LONG_GAP_MS
                 && !isWithinTimeout(lastActiveMs, clockMs)
                 && !isProtected(clockMs, lastOutageMs);
+    }
+
+    boolean hasBeenActive() {
+        return lastActiveMs != Watermarks.MIN;
+    }
+
+    /** Whether this producer, which has just become active, may be {@code other} on a new connection. */
+    boolean maySucceed(ProducerActivity other) {
+        return anonymous
+                && other.anonymous
+                && other.outageProtected
+                && lastAppendMs - other.lastAppendMs >= ACTIVE_CREDIT_MS;
+    }
+
+    void inheritProtection() {
+        outageProtected = true;
     }
 
     /** {@code clockMs} and {@code lastOutageMs} are the values before the outage. */

@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -115,6 +116,7 @@ class ReplayPropertyTest {
                 lagsMs[producer] = Math.max(0, lagsMs[producer] - random.nextInt(60));
                 List<byte[]> values = generateValues(random, offset, clockMs - lagsMs[producer]);
                 ByteBuf batch = InputBatches.createBatch(offset, clockMs, producer, Compression.NONE, values);
+                batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? 1 : -1);
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
             }

@@ -11,11 +11,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LiveWatermarkTest {
-    private static final long PRODUCER_ID = 7;
-
     private final PartitionWatermark watermark = createWatermark();
     private final BatchSummary batch = new BatchSummary();
     private long nowMs = 1_000_000;
+    private long producerId = 7;
+    private int baseSequence = 1;
     private long newestMs;
     private int lateCount;
 
@@ -31,7 +31,7 @@ class LiveWatermarkTest {
     private void appendEvent(long eventTimeMs, boolean allPartitions) {
         watermark.advanceClock(nowMs);
         lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
-        batch.reset(PRODUCER_ID, nowMs, false, allPartitions);
+        batch.reset(producerId, nowMs, baseSequence, allPartitions);
         batch.addEventTime(eventTimeMs, watermark.getWatermark());
         watermark.observeBatch(batch);
         newestMs = eventTimeMs;
@@ -59,7 +59,7 @@ class LiveWatermarkTest {
 
     private void assertHeld() {
         assertThat(watermark.getWatermark()).isEqualTo(newestMs - DISORDER_MS);
-        assertThat(watermark.getHoldingProducerId()).isEqualTo(PRODUCER_ID);
+        assertThat(watermark.getHoldingProducerId()).isEqualTo(producerId);
     }
 
     private void assertFollowsClock() {
@@ -113,7 +113,7 @@ class LiveWatermarkTest {
     void closedProducerHoldsNothing() {
         produceSteadily(1000, 10, true);
         reportOutage(1000);
-        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs + 1, nowMs + 1, PRODUCER_ID));
+        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs + 1, nowMs + 1, producerId));
         advanceTime(300);
         assertFollowsClock();
     }
@@ -162,6 +162,21 @@ class LiveWatermarkTest {
         }
         drainBacklog(10);
         assertThat(lateCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, true", "1, false"})
+    void newConnectionReplacesOnlyProducerThatIsNotIdempotent(int sequence, boolean replaced) {
+        baseSequence = sequence;
+        produceSteadily(1000, 10, true);
+        reportOutage(1000);
+        producerId++;
+        drainBacklog(10);
+        produceSteadily(1000, 10, true);
+        advanceTime(0);
+
+        assertThat(lateCount).isZero();
+        assertThat(watermark.getWatermark() == nowMs - DISORDER_MS).isEqualTo(replaced);
     }
 
     @Test

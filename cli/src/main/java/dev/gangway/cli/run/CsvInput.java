@@ -1,0 +1,174 @@
+package dev.gangway.cli.run;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.JobSpec;
+import java.io.IOException;
+import java.io.LineNumberReader;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * Turns CSV rows into JSON objects. The header is the first line that, with one of the usual delimiters, has a column
+ * for every field that the job reads. Column names are compared without case, spaces, hyphens and underscores.
+ *
+ * <p>An invalid row ends the run: in CSV it usually shows a number or date format that affects other rows too.
+ */
+final class CsvInput {
+    private static final String DELIMITERS = ",;\t|";
+    private static final int MAX_HEADER_LINE = 50;
+    private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
+
+    /** How a spreadsheet saves a long number, after it has dropped most digits. */
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+)?E\\+[0-9]+");
+
+    private final Set<String> requiredFields = new LinkedHashSet<>();
+    private final List<String> knownFields = new ArrayList<>();
+
+    private record Header(int line, CSVFormat format, List<String> cells, List<String> fields) {}
+
+    CsvInput(JobSpec job) {
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+        if (deduplicate != null) {
+            requiredFields.add(deduplicate.keyField());
+        }
+        job.windows().forEach(window -> requiredFields.add(window.keyField()));
+        requiredFields.add(job.source().eventTimeField());
+        knownFields.addAll(requiredFields);
+        String schema = job.source().schema();
+        if (schema != null) {
+            AvroSchemas.parseSchema(schema).getFields().forEach(field -> knownFields.add(field.name()));
+        }
+    }
+
+    /** {@code firstLine} is the line that {@code reader} has just read. */
+    void readRows(String firstLine, LineNumberReader reader, RowSink sink) throws IOException {
+        Header header = findHeader(firstLine, reader);
+        long line = header.line + 1L;
+        try (CSVParser parser = header.format.parse(reader)) {
+            for (CSVRecord record : parser) {
+                List<String> cells = record.stream().map(String::strip).toList();
+                if (!cells.equals(header.cells) && !cells.stream().allMatch(String::isEmpty)) {
+                    convertRow(line, cells, header.fields, sink);
+                }
+                line = header.line + parser.getCurrentLineNumber() + 1;
+            }
+        } catch (UncheckedIOException error) {
+            if (error.getCause() instanceof CSVException) {
+                throw new InputFileException(
+                        "line " + line + ": invalid CSV: a quote is not closed, or text follows it");
+            }
+            throw error.getCause();
+        }
+    }
+
+    private Header findHeader(String firstLine, LineNumberReader reader) throws IOException {
+        List<Header> candidates = new ArrayList<>();
+        String line = firstLine;
+        do {
+            for (int index = 0; index < DELIMITERS.length(); index++) {
+                Header header = parseHeader(line, reader.getLineNumber(), DELIMITERS.charAt(index));
+                if (findMissingFields(header).isEmpty()) {
+                    requireDistinctFields(header);
+                    return header;
+                }
+                candidates.add(header);
+            }
+            line = reader.readLine();
+        } while (line != null && reader.getLineNumber() <= MAX_HEADER_LINE);
+        Header nearest = Collections.min(
+                candidates,
+                Comparator.comparingInt(header -> findMissingFields(header).size()));
+        throw new InputFileException("line " + nearest.line + ": expected a JSON object or a CSV header; there is no"
+                + " column named " + String.join(" or ", findMissingFields(nearest)));
+    }
+
+    private Header parseHeader(String text, int line, char delimiter) throws IOException {
+        CSVFormat format = CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setIgnoreSurroundingSpaces(true)
+                .get();
+        List<String> cells;
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            cells = parser.stream()
+                    .flatMap(CSVRecord::stream)
+                    .map(String::strip)
+                    .toList();
+        } catch (UncheckedIOException error) {
+            // The quotes do not fit this delimiter.
+            cells = List.of();
+        }
+        return new Header(
+                line, format, cells, cells.stream().map(this::findFieldName).toList());
+    }
+
+    private String findFieldName(String column) {
+        if (knownFields.contains(column)) {
+            return column;
+        }
+        return knownFields.stream()
+                .filter(field -> normalizeName(field).equals(normalizeName(column)))
+                .findFirst()
+                .orElse(column);
+    }
+
+    private static String normalizeName(String name) {
+        return name.replaceAll("[\\h_-]", "").toLowerCase(Locale.ROOT);
+    }
+
+    private List<String> findMissingFields(Header header) {
+        return requiredFields.stream()
+                .filter(field -> !header.fields.contains(field))
+                .toList();
+    }
+
+    private static void requireDistinctFields(Header header) {
+        for (String field : header.fields) {
+            if (!field.isEmpty() && header.fields.indexOf(field) != header.fields.lastIndexOf(field)) {
+                throw new InputFileException("line " + header.line + ": two columns are named " + field);
+            }
+        }
+    }
+
+    /** An empty cell is a missing field, and a column without a name is ignored. */
+    private void convertRow(long line, List<String> cells, List<String> fields, RowSink sink) throws IOException {
+        ObjectNode row = JsonNodeFactory.instance.objectNode();
+        for (int index = 0; index < cells.size(); index++) {
+            String cell = cells.get(index);
+            if (cell.isEmpty()) {
+                continue;
+            }
+            if (index >= fields.size()) {
+                throw new InputFileException("line " + line + ": the row has " + cells.size()
+                        + " cells, but the header has " + fields.size());
+            }
+            String field = fields.get(index);
+            if (requiredFields.contains(field) && ROUNDED_NUMBER.matcher(cell).matches()) {
+                throw new InputFileException("line " + line + ": field " + field
+                        + ": the number is in scientific notation; export all digits");
+            }
+            if (INTEGER.matcher(cell).matches()) {
+                row.put(field, new BigInteger(cell));
+            } else {
+                row.put(field, cell);
+            }
+        }
+        row.remove("");
+        sink.acceptRow(line, row.toString());
+        sink.requireValidRows();
+    }
+}

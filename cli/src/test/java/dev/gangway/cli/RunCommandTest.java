@@ -1,0 +1,124 @@
+package dev.gangway.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RunCommandTest {
+    private static final Path EXAMPLE_JOB = Path.of("../examples/card-velocity.yaml");
+    private static final Path EXAMPLE_CSV = Path.of("../examples/authorizations.csv");
+    private static final String JSON_JOB = """
+            name: logins
+            source: {topic: logins, format: json, event_time: time}
+            windows:
+              - {key: user, sizes: [2s], slide: 1s, emit: every_window, output: counts}
+            """;
+
+    @TempDir
+    Path directory;
+
+    private static CommandResult runJob(Path job, Path input) {
+        return CommandResult.runCommand("job", "run", job.toString(), "--input", input.toString());
+    }
+
+    private CommandResult runJob(Path job, String input) throws IOException {
+        return runJob(job, Files.writeString(directory.resolve("input.txt"), input));
+    }
+
+    private CommandResult runJsonJob(String input) throws IOException {
+        return runJob(Files.writeString(directory.resolve("job.yaml"), JSON_JOB), input);
+    }
+
+    @Test
+    void countsTheExample() {
+        CommandResult result = runJob(EXAMPLE_JOB, EXAMPLE_CSV);
+
+        assertThat(result).isEqualTo(runJob(EXAMPLE_JOB, Path.of("../examples/authorizations.jsonl")));
+        assertThat(result.stderr()).isEmpty();
+        assertThat(result.stdout().lines().filter(line -> line.contains("unique-authorizations")))
+                .hasSize(5);
+        assertThat(result.stdout().replace("\"", "").lines().filter(line -> line.contains("card-counts")))
+                .containsExactly(
+                        "{topic:card-counts,card_id:1001,window_end:1772442000001,count_10s:1,count_60s:1}",
+                        "{topic:card-counts,card_id:1002,window_end:1772442002251,count_10s:1,count_60s:1}",
+                        "{topic:card-counts,card_id:1001,window_end:1772442004501,count_10s:2,count_60s:2}",
+                        "{topic:card-counts,card_id:1001,window_end:1772442030001,count_10s:1,count_60s:3}",
+                        "{topic:card-counts,card_id:1002,window_end:1772442075001,count_10s:1,count_60s:1}");
+    }
+
+    @Test
+    void spreadsheetExportInAnyOrderGivesTheSameRows() throws IOException {
+        List<String> rows = new ArrayList<>(Files.readAllLines(EXAMPLE_CSV));
+        rows.set(0, ",,,,");
+        Collections.shuffle(rows, new Random(1));
+        String body = String.join("\r\n\r\n", rows)
+                .replace(",", " ; ")
+                .replace("T09", " 11")
+                .replace("Z", "+0200");
+
+        assertThat(runJob(
+                        EXAMPLE_JOB,
+                        "\uFEFFMarch\r\n\"Event ID\";CARD_ID;merchantId;Amount Cents;event-time\r\n" + body))
+                .isEqualTo(runJob(EXAMPLE_JOB, EXAMPLE_CSV));
+    }
+
+    @Test
+    void invalidJsonLineBecomesAnExceptionRowThatNamesItsLine() throws IOException {
+        CommandResult result = runJsonJob("""
+                {"user": "ann", "time": 1500}
+
+
+
+                {"user": "ann", "time": "soon"}
+                {"user": "ann", "time": -100000000000}
+                """);
+
+        assertThat(result.exitCode()).isZero();
+        assertThat(result.stderr()).contains("line 5: field time: expected epoch milliseconds");
+        assertThat(result.stdout().replace("\"", "").lines())
+                .hasSize(5)
+                .startsWith(
+                        "{topic:counts,user:ann,window_end:-99999999000,count_2s:1}",
+                        "{topic:counts,user:ann,window_end:-99999998000,count_2s:1}",
+                        "{topic:counts,user:ann,window_end:2000,count_2s:1}",
+                        "{topic:counts,user:ann,window_end:3000,count_2s:1}")
+                .last()
+                .asString()
+                .startsWith("{topic:logins-exceptions,reason:malformed,partition:0,offset:5,watermark:null");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    user,when/ann,1                | line 1: expected a JSON object or a CSV header; there is no column named time
+                    user,time,User/ann,1,bob       | line 1: two columns are named user
+                    user,time/ann,1/"bob,2         | line 3: invalid CSV
+                    user,time/ann,1.77244E+12      | line 2: field time: the number is in scientific notation
+                    user,time/"a/b",1//ann,soon    | line 5: field time: expected epoch milliseconds
+                    user,time/ann,1,500            | line 2: the row has 3 cells, but the header has 2
+                    user,time/ann,2026-03-02 09:00 | line 2: field time: expected epoch milliseconds or ISO 8601 with an offset
+                    /[{"user": 1, "time": 1}]      | line 2: expected one JSON object on each line
+                    {"time": 1}                    | line 1: field user: missing
+                    """)
+    void refusesUnusableFile(String lines, String expected) throws IOException {
+        CommandResult result = runJsonJob(lines.replace('/', '\n'));
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stdout()).isEmpty();
+        assertThat(result.stderr()).contains("input.txt: " + expected);
+    }
+
+    @Test
+    void warnsAboutSeconds() throws IOException {
+        assertThat(runJsonJob("user,time\nann,1772442000").stderr()).contains("line 2", "looks like seconds");
+    }
+}
