@@ -11,6 +11,7 @@ import dev.gangway.cli.tls.TlsCommand;
 import dev.gangway.cli.topic.TopicCommand;
 import dev.gangway.protocol.job.Durations;
 import dev.gangway.runtime.Address;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
@@ -52,7 +54,7 @@ public final class GangwayMain {
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    /** Registers only the command group that {@code arguments} name, since reflecting on all of them is slow. */
+    /** Registers only the command that {@code arguments} name, since reflecting on all of them is slow. */
     public static CommandLine createCommandLine(String... arguments) {
         Map<String, Class<?>> groups = new LinkedHashMap<>();
 
@@ -66,7 +68,7 @@ public final class GangwayMain {
             groups.keySet().removeIf(name -> !name.equals(arguments[0]));
         }
         CommandLine commandLine = new CommandLine(new GangwayMain());
-        groups.values().forEach(commandLine::addSubcommand);
+        groups.forEach((name, group) -> commandLine.addSubcommand(createGroup(name, group, arguments)));
         ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
                 .registerConverter(Address.class, createConverter(text -> Address.parse(text.strip())))
@@ -78,6 +80,19 @@ public final class GangwayMain {
                 .setUsageHelpLongOptionsMaxWidth(HELP_WIDTH / 3)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    private static CommandLine createGroup(String name, Class<?> group, String... arguments) {
+        if (arguments.length > 1 && arguments[0].equals(name)) {
+            for (Method method : CommandLine.getCommandMethods(group, null)) {
+                if (method.getAnnotation(Command.class).name().equals(arguments[1])) {
+                    return new CommandLine(
+                                    CommandSpec.wrapWithoutInspection(group).name(name))
+                            .addSubcommand(new CommandLine(method));
+                }
+            }
+        }
+        return new CommandLine(group);
     }
 
     private static Duration parseDuration(String text) {

@@ -25,20 +25,20 @@ import java.util.Optional;
  * directory and node, so a reused pid or a zombie is never mistaken for a node.
  */
 final class NodeProcesses {
-    private static final int MAX_REPORTED_LOG_BYTES = 2000;
+    private static final int MAX_REPORTED_LOG_BYTES = 4000;
 
     private final ClusterDirectory directory;
     private final String markerPrefix;
 
     /** A process that this command started, and the size of its log file before that. */
     record StartedNode(NodeConfig config, Process process, Path logFile, long logOffset) {
-        /** If the process has exited, fails with the beginning of what it logged. */
+        /** If the process has exited, fails with the end of what it logged. */
         void requireRunning() {
             if (process.isAlive()) {
                 return;
             }
             try (InputStream input = Files.newInputStream(logFile)) {
-                input.skipNBytes(logOffset);
+                input.skipNBytes(Math.max(logOffset, Files.size(logFile) - MAX_REPORTED_LOG_BYTES));
                 String log = new String(input.readNBytes(MAX_REPORTED_LOG_BYTES), UTF_8).strip();
                 throw CommandException.createFailure(
                         config.id() + " exited with code " + process.exitValue() + "; " + logFile + " says:\n" + log);
