@@ -2,6 +2,8 @@ package dev.gangway.protocol.admin;
 
 import dev.gangway.runtime.Address;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +83,9 @@ final class LeaderLocator {
                                     ? "a " + role
                                     : "recovering: " + status.recoveryStatus()));
         } catch (IOException | InterruptedException | RuntimeException e) {
-            return new Probe(address, null, String.valueOf(e.getMessage()));
+            boolean closedByPeer = e instanceof SocketException && !(e instanceof ConnectException);
+            String hint = closedByPeer ? " (a cluster with TLS needs --tls-ca and --tls-cert)" : "";
+            return new Probe(address, null, e.getMessage() + hint);
         }
     }
 }
