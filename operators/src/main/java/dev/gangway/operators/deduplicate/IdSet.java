@@ -29,10 +29,6 @@ final class IdSet extends SegmentedHashTable {
     private final EntryCursor candidate = new EntryCursor(log);
     private long nextSweepPosition = 1L << Integer.SIZE;
 
-    /** Stored only so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
-
     IdSet(long retentionMs) {
         super(1);
         this.retentionMs = retentionMs;
@@ -92,14 +88,6 @@ final class IdSet extends SegmentedHashTable {
     void releaseBefore(long watermark) {
         log.releaseBefore(watermark - retentionMs);
         shrinkSegment(log.getEntryCount());
-    }
-
-    private void prefetchSlots(int[] hashes, int start, int end) {
-        long sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += prefetchSlot(hashes[index]);
-        }
-        prefetchSum = sum;
     }
 
     private long addId(long time, int hash, byte[] array, int offset) {

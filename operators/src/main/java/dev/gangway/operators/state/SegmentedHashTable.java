@@ -22,15 +22,21 @@ public abstract class SegmentedHashTable {
     private static final int REMAINING_INSERTS_INDEX = 2;
 
     private static final int MIN_SLOT_COUNT = 16;
-    private static final int MAX_SEGMENT_WORDS = 8192;
-    private static final int MAX_DEPTH = 16;
+
+    /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
+    private static final int MAX_SEGMENT_WORDS = 32_000;
+
+    private static final int MAX_DEPTH = 14;
+    private static final int JITTER_MULTIPLIER = 0x9E3779B9;
     private static final int CACHE_LINE_WORDS = 8;
     private static final int SEGMENT_OVERHEAD_BYTES = 24 + FIRST_SLOT_INDEX * Long.BYTES;
 
-    private static final double FULL_LOAD = 0.8;
-    private static final double RESIZED_LOAD = 0.52;
-    private static final double MIN_REUSED_LOAD = 0.45;
-    private static final double MAX_REUSED_LOAD = 0.65;
+    private static final double MIN_FULL_LOAD = 0.68;
+    private static final double MAX_FULL_LOAD = 0.8;
+    private static final double RESIZED_LOAD = 0.47;
+    private static final double MIN_REUSED_LOAD = 0.42;
+    private static final double MAX_REUSED_LOAD = 0.6;
+    private static final double SHRINK_LOAD = 0.4;
 
     /** The only segment of an empty table. It accepts no insert, so it is never written. */
     private static final long[] EMPTY_SEGMENT = {1, 0, 0, 0};
@@ -50,6 +56,10 @@ public abstract class SegmentedHashTable {
     private long slotCount;
     private int sweepHash;
 
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
     protected SegmentedHashTable(int slotWords) {
         this.slotWords = slotWords;
     }
@@ -64,14 +74,15 @@ public abstract class SegmentedHashTable {
         return slotCount == 0 ? 0 : slotCount * slotWords * Long.BYTES + (long) segmentCount * SEGMENT_OVERHEAD_BYTES;
     }
 
-    /**
-     * Loads the cache lines that a probe for {@code hash} will read. Consecutive calls overlap their cache misses. The
-     * caller must store the result, or the compiler removes the loads.
-     */
-    public final long prefetchSlot(int hash) {
-        long[] segment = getSegment(hash);
-        int index = getHomeIndex(segment, hash);
-        return segment[index] + segment[Math.min(index + CACHE_LINE_WORDS, segment.length - 1)];
+    /** Loads the cache lines that probes for the given hashes will read. The short loop overlaps their misses. */
+    public final void prefetchSlots(int[] hashes, int fromIndex, int toIndex) {
+        long sum = 0;
+        for (int hashIndex = fromIndex; hashIndex < toIndex; hashIndex++) {
+            long[] segment = getSegment(hashes[hashIndex]);
+            int index = getHomeIndex(segment, hashes[hashIndex]);
+            sum += segment[index] + segment[Math.min(index + CACHE_LINE_WORDS, segment.length - 1)];
+        }
+        prefetchSum = sum;
     }
 
     protected final long[] getSegment(int hash) {
@@ -127,7 +138,7 @@ public abstract class SegmentedHashTable {
             slotCount = 0;
             sweepHash = 0;
         }
-        if (slotCount <= 3 * liveCount + (long) MIN_SLOT_COUNT * segmentCount) {
+        if (slotCount <= liveCount / SHRINK_LOAD + (long) MIN_SLOT_COUNT * segmentCount) {
             return false;
         }
         sweepNextSegment();
@@ -148,7 +159,7 @@ public abstract class SegmentedHashTable {
         if (newSlotCount == oldSlotCount
                 || (liveCount > MIN_REUSED_LOAD * oldSlotCount && liveCount <= MAX_REUSED_LOAD * oldSlotCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
-            segment[REMAINING_INSERTS_INDEX] = (long) (FULL_LOAD * oldSlotCount);
+            segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(oldSlotCount, hash);
         } else {
             slotCount -= oldSlotCount;
             if ((long) newSlotCount * slotWords > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
@@ -182,7 +193,7 @@ public abstract class SegmentedHashTable {
         long[] segment = new long[FIRST_SLOT_INDEX + segmentSlotCount * slotWords];
         segment[SLOT_COUNT_INDEX] = segmentSlotCount;
         segment[DEPTH_INDEX] = depth;
-        segment[REMAINING_INSERTS_INDEX] = (long) (FULL_LOAD * segmentSlotCount);
+        segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(segmentSlotCount, hash);
         int directorySpan = 1 << (directoryDepth - depth);
         int first = (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth)) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
@@ -208,6 +219,12 @@ public abstract class SegmentedHashTable {
         }
         segment[REMAINING_INSERTS_INDEX]--;
         return index;
+    }
+
+    /** Varies with {@code hash}, since segments that fill at the same rate would all be rebuilt in the same epochs. */
+    private static long chooseInsertLimit(long segmentSlotCount, int hash) {
+        double fraction = Integer.toUnsignedLong(hash * JITTER_MULTIPLIER) / (double) (1L << Integer.SIZE);
+        return (long) (segmentSlotCount * (MIN_FULL_LOAD + fraction * (MAX_FULL_LOAD - MIN_FULL_LOAD)));
     }
 
     private static int chooseSlotCount(int liveCount) {

@@ -6,8 +6,11 @@ import dev.gangway.operators.format.Key;
 import java.util.Arrays;
 
 /**
- * Sums the on-time increments of each key and time interval, in a table that fits the CPU cache. A sum has the time of
- * its first increment, and sums are drained in that order. Late increments keep their order but are not summed.
+ * Sums the on-time increments of each key and time interval. A sum has the time of its first increment, and sums are
+ * drained in that order. Late increments keep their order but are not summed.
+ *
+ * <p>The state tables evict this one from the CPU cache in every epoch. So the index is only as large as the previous
+ * round needed, and is cleared when a round starts, which loads it sequentially.
  */
 final class CountCombiner {
     /** Receives the sums. */
@@ -15,23 +18,27 @@ final class CountCombiner {
         void acceptIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength);
     }
 
-    private static final int MAX_ENTRY_COUNT = 8192;
-    private static final int SLOT_COUNT = 4 * MAX_ENTRY_COUNT;
-    private static final long INTERVAL_MULTIPLIER = 0x9E3779B97F4A7C15L;
-
     private static final int HASH_OFFSET = 0;
     private static final int INTERVAL_OFFSET = 8;
     private static final int TIME_OFFSET = 16;
     private static final int INCREMENT_OFFSET = 24;
-    private static final int SLOT_OFFSET = 32;
-    private static final int KEY_OFFSET = 36;
+    private static final int KEY_OFFSET = 32;
+
+    /** Entries are aligned to this size, so that a slot addresses {@link #MAX_ENTRIES_BYTES} with 16 bits. */
+    private static final int ENTRY_ALIGNMENT = 8;
+
+    private static final int MAX_ENTRIES_BYTES = 1 << 18;
+    private static final int MIN_SLOT_COUNT = 256;
+    private static final int SLOTS_PER_ENTRY = 4;
+    private static final long INTERVAL_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final Sink sink;
     private final ByteWriter entries = new ByteWriter(1024);
 
-    /** The offset of an entry plus 1, or 0. Linear probing. */
-    private final int[] slots = new int[SLOT_COUNT];
+    /** Linear probing. A slot is 0, or 1 plus an entry's offset in units of {@link #ENTRY_ALIGNMENT}. */
+    private char[] slots = new char[MIN_SLOT_COUNT];
 
+    private int slotCount = MIN_SLOT_COUNT;
     private int entryCount;
 
     CountCombiner(Sink sink) {
@@ -40,32 +47,29 @@ final class CountCombiner {
 
     /** Drains the table if it becomes full. {@code intervalStart} identifies the interval that contains the time. */
     void addIncrement(long intervalStart, long time, long increment, byte[] key, int keyOffset, int keyLength) {
-        long hash = Key.computeHash(key, keyOffset, keyLength);
-        int slot = SLOT_COUNT;
-        if (!Increments.isLate(increment)) {
-            byte[] array = entries.getArray();
-            slot = (int) (hash + ((intervalStart * INTERVAL_MULTIPLIER) >>> Integer.SIZE)) & (SLOT_COUNT - 1);
-            for (; slots[slot] != 0; slot = (slot + 1) & (SLOT_COUNT - 1)) {
-                int entry = slots[slot] - 1;
-                if (Bytes.getLong(array, entry + HASH_OFFSET) == hash
-                        && Bytes.getLong(array, entry + INTERVAL_OFFSET) == intervalStart
-                        && hasKey(array, entry + KEY_OFFSET, key, keyOffset, keyLength)) {
-                    long sum = Increments.addOnTime(Bytes.getLong(array, entry + INCREMENT_OFFSET), increment);
-                    Bytes.putLong(array, entry + INCREMENT_OFFSET, sum);
-                    return;
-                }
-            }
-            slots[slot] = entries.getLength() + 1;
+        if (entryCount == 0 || entryCount * SLOTS_PER_ENTRY > slotCount) {
+            rebuildIndex();
         }
-        int entry = entries.reserveBytes(KEY_OFFSET + keyLength);
+        long hash = Key.computeHash(key, keyOffset, keyLength);
+        if (!Increments.isLate(increment)) {
+            int index = findSlot(hash, intervalStart, key, keyOffset, keyLength);
+            if (slots[index] != 0) {
+                int offset = (slots[index] - 1) * ENTRY_ALIGNMENT + INCREMENT_OFFSET;
+                long sum = Increments.addOnTime(Bytes.getLong(entries.getArray(), offset), increment);
+                Bytes.putLong(entries.getArray(), offset, sum);
+                return;
+            }
+            slots[index] = encodeSlot(entries.getLength());
+        }
+        int entry = entries.reserveBytes(getEntryBytes(keyLength));
         byte[] array = entries.getArray();
         Bytes.putLong(array, entry + HASH_OFFSET, hash);
         Bytes.putLong(array, entry + INTERVAL_OFFSET, intervalStart);
         Bytes.putLong(array, entry + TIME_OFFSET, time);
         Bytes.putLong(array, entry + INCREMENT_OFFSET, increment);
-        Bytes.putInt(array, entry + SLOT_OFFSET, slot);
         System.arraycopy(key, keyOffset, array, entry + KEY_OFFSET, keyLength);
-        if (++entryCount == MAX_ENTRY_COUNT) {
+        entryCount++;
+        if (entries.getLength() >= MAX_ENTRIES_BYTES) {
             drainIncrements();
         }
     }
@@ -76,8 +80,6 @@ final class CountCombiner {
         int length = entries.getLength();
         for (int entry = 0; entry < length; ) {
             int keyLength = Key.getEncodedLength(array, entry + KEY_OFFSET);
-            // A late entry has no slot; clearing slot 0 for it is harmless.
-            slots[Bytes.getInt(array, entry + SLOT_OFFSET) & (SLOT_COUNT - 1)] = 0;
             sink.acceptIncrement(
                     Bytes.getLong(array, entry + TIME_OFFSET),
                     Bytes.getLong(array, entry + INCREMENT_OFFSET),
@@ -85,19 +87,60 @@ final class CountCombiner {
                     array,
                     entry + KEY_OFFSET,
                     keyLength);
-            entry += KEY_OFFSET + keyLength;
+            entry += getEntryBytes(keyLength);
         }
+        if (slotCount > MIN_SLOT_COUNT && 4 * SLOTS_PER_ENTRY * entryCount < slotCount) {
+            slotCount /= 2;
+        }
+        discardIncrements();
+    }
+
+    void discardIncrements() {
         entries.clear();
         entryCount = 0;
     }
 
-    /** Empties the table if a failing sink interrupted its last use. */
-    void discardIncrements() {
-        if (entryCount > 0) {
-            Arrays.fill(slots, 0);
-            entries.clear();
-            entryCount = 0;
+    /** Returns the index of the slot of the key and interval, or else that of an empty slot. */
+    private int findSlot(long hash, long intervalStart, byte[] key, int keyOffset, int keyLength) {
+        byte[] array = entries.getArray();
+        int index = (int) (hash + ((intervalStart * INTERVAL_MULTIPLIER) >>> Integer.SIZE)) & (slotCount - 1);
+        for (; slots[index] != 0; index = (index + 1) & (slotCount - 1)) {
+            int entry = (slots[index] - 1) * ENTRY_ALIGNMENT;
+            if (Bytes.getLong(array, entry + HASH_OFFSET) == hash
+                    && Bytes.getLong(array, entry + INTERVAL_OFFSET) == intervalStart
+                    && hasKey(array, entry + KEY_OFFSET, key, keyOffset, keyLength)) {
+                break;
+            }
         }
+        return index;
+    }
+
+    private void rebuildIndex() {
+        if (entryCount > 0) {
+            slotCount *= 2;
+        }
+        if (slots.length < slotCount) {
+            slots = new char[slotCount];
+        }
+        Arrays.fill(slots, 0, slotCount, (char) 0);
+        byte[] array = entries.getArray();
+        for (int entry = 0; entry < entries.getLength(); ) {
+            int keyLength = Key.getEncodedLength(array, entry + KEY_OFFSET);
+            if (!Increments.isLate(Bytes.getLong(array, entry + INCREMENT_OFFSET))) {
+                long hash = Bytes.getLong(array, entry + HASH_OFFSET);
+                long intervalStart = Bytes.getLong(array, entry + INTERVAL_OFFSET);
+                slots[findSlot(hash, intervalStart, array, entry + KEY_OFFSET, keyLength)] = encodeSlot(entry);
+            }
+            entry += getEntryBytes(keyLength);
+        }
+    }
+
+    private static char encodeSlot(int entryOffset) {
+        return (char) (entryOffset / ENTRY_ALIGNMENT + 1);
+    }
+
+    private static int getEntryBytes(int keyLength) {
+        return (KEY_OFFSET + keyLength + ENTRY_ALIGNMENT - 1) & -ENTRY_ALIGNMENT;
     }
 
     private static boolean hasKey(byte[] array, int offset, byte[] key, int keyOffset, int keyLength) {

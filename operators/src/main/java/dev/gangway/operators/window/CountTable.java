@@ -40,6 +40,10 @@ final class CountTable extends SegmentedHashTable {
         return (int) (((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
     }
 
+    int getKeyWords() {
+        return keyWords;
+    }
+
     long getKeyCount() {
         return keyCount;
     }

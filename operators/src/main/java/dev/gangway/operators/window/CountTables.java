@@ -22,6 +22,10 @@ final class CountTables {
         return table != null ? table : createTable(keyWords);
     }
 
+    List<CountTable> getTables() {
+        return tables;
+    }
+
     long countKeys() {
         long keyCount = 0;
         for (CountTable table : tables) {

@@ -4,6 +4,7 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.EntryCursor;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A queue of operations on the {@link CountTables} of one key group. They run in order, in batches whose cache misses
@@ -25,6 +26,7 @@ final class CountUpdates {
 
     private final CountRowWriter rows;
     private final long[] operations = new long[BATCH_WORDS + MAX_OPERATION_WORDS];
+    private final int[] prefetchHashes = new int[BATCH_WORDS];
     private int length;
 
     /** Copies of the operations that marked a key since the last rows were written. */
@@ -32,10 +34,6 @@ final class CountUpdates {
 
     private int markedLength;
     private CountTables tables = NO_TABLES;
-
-    /** Stored only so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
 
     CountUpdates(CountRowWriter rows) {
         this.rows = rows;
@@ -70,7 +68,10 @@ final class CountUpdates {
 
     /** Runs the enqueued operations. */
     void flush() {
-        prefetchSlots();
+        List<CountTable> existingTables = tables.getTables();
+        for (int index = 0; index < existingTables.size(); index++) {
+            prefetchSlots(existingTables.get(index));
+        }
         for (int offset = 0; offset < length; ) {
             long header = operations[offset];
             int keyWords = getKeyWords(header);
@@ -106,24 +107,24 @@ final class CountUpdates {
         }
     }
 
-    private void prefetchSlots() {
-        long sum = 0;
+    private void prefetchSlots(CountTable table) {
+        int hashCount = 0;
         for (int offset = 0; offset < length; ) {
             long header = operations[offset];
-            int keyWords = getKeyWords(header);
-            if (keyWords > 0) {
-                sum += tables.getTable(keyWords).prefetchSlot(getHash(header));
-            }
-            offset += KEY_OFFSET + keyWords;
+            prefetchHashes[hashCount] = getHash(header);
+            hashCount += getKeyWords(header) == table.getKeyWords() ? 1 : 0;
+            offset += KEY_OFFSET + getKeyWords(header);
         }
-        prefetchSum = sum;
+        table.prefetchSlots(prefetchHashes, 0, hashCount);
     }
 
     private void saveMarkedOperation(int offset, int wordCount) {
         if (markedLength + wordCount > markedOperations.length) {
             markedOperations = Arrays.copyOf(markedOperations, 2 * markedOperations.length);
         }
-        System.arraycopy(operations, offset, markedOperations, markedLength, wordCount);
+        for (int word = 0; word < wordCount; word++) {
+            markedOperations[markedLength + word] = operations[offset + word];
+        }
         markedLength += wordCount;
     }
 
