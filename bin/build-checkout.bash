@@ -33,7 +33,8 @@ run_maven() {
   }
   echo "Building Gangway..." >&2
   rm -rf "$home_directory"/{cli,verifier}/target/lib
-  (cd "$home_directory" && mvn -q -B -T 2 -Dquick -Dmaven.test.skip=true -pl cli,verifier -am package) \
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
+    mvn -q -B -T 2 -Dquick -Dmaven.test.skip=true -f "$home_directory/pom.xml" -pl cli,verifier -am package \
     >"$launcher_directory/build.log" 2>&1 </dev/null 9>&- || {
     cat "$launcher_directory/build.log" >&2
     echo "gangway: the build failed" >&2

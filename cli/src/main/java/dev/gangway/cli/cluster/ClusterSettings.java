@@ -24,7 +24,12 @@ public record ClusterSettings(
     public static final ClusterSettings DEFAULTS = createUntuned(4, 150, 3, 3, 17000);
 
     public static ClusterSettings createUntuned(
-            int workerCount, int slotsPerWorker, int logNodeCount, int coordinatorCount, int basePort) {
+            int workerCount,
+            int slotsPerWorker,
+            int logNodeCount,
+            int coordinatorCount,
+            int basePort,
+            String... jvmOptions) {
         return new ClusterSettings(
                 workerCount,
                 slotsPerWorker,
@@ -36,7 +41,7 @@ public record ClusterSettings(
                 null,
                 null,
                 null,
-                List.of());
+                List.of(jvmOptions));
     }
 
     /** Log nodes that share a file system must not each count on all of its free space. */

@@ -34,6 +34,7 @@ final class Demo implements AutoCloseable {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
     private static final Duration WARM_UP = Duration.ofSeconds(5);
 
+    private final DemoSize size;
     private final ClusterSettings settings;
     private final PrintWriter stdout;
     private final Path directory = Files.createTempDirectory("gangway-demo-");
@@ -50,7 +51,8 @@ final class Demo implements AutoCloseable {
         }
     }
 
-    Demo(ClusterSettings settings, PrintWriter stdout) throws IOException {
+    Demo(DemoSize size, ClusterSettings settings, PrintWriter stdout) throws IOException {
+        this.size = size;
         this.settings = settings;
         this.stdout = stdout;
         cluster = LocalCluster.configureCluster(directory.resolve("cluster"), settings);
@@ -75,7 +77,11 @@ final class Demo implements AutoCloseable {
 
         printStep("Producing %,d card authorizations per second for %d s", rate, duration.toSeconds());
         Tool load = startTool(
-                "load", "--rate=" + rate, "--duration=" + duration.toMillis() + "ms", "--report=" + loadReport);
+                "load",
+                "--rate=" + rate,
+                "--producers=" + size.producerCount(),
+                "--duration=" + duration.toMillis() + "ms",
+                "--report=" + loadReport);
         waitForStep("the first records", this::hasReadRecords);
         printProgress(load, duration.multipliedBy(2).dividedBy(3));
         killWorker();
@@ -174,11 +180,10 @@ final class Demo implements AutoCloseable {
                 "--bootstrap-servers=" + cluster.getLayout().getBootstrapServers()));
         command.addAll(List.of(arguments));
         Path outputFile = directory.resolve(name + ".log");
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(outputFile.toFile())
-                .start();
-        Tool tool = new Tool(name, process, outputFile);
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(outputFile.toFile());
+        builder.environment().put("GANGWAY_JAVA_OPTIONS", String.join(" ", size.jvmOptions()));
+        Tool tool = new Tool(name, builder.start(), outputFile);
         tools.add(tool);
         return tool;
     }

@@ -21,25 +21,18 @@ import picocli.CommandLine.Spec;
         description = "Run the example job under load on a temporary cluster, kill a worker, and verify every row.",
         footer = Help.EXAMPLE + "demo --rate 20000 --duration 1m")
 public final class DemoCommand implements Callable<Integer> {
-    private static final int WORKER_COUNT = 3;
-    private static final int LOG_NODE_COUNT = 3;
-    /** A host with fewer cores gets one coordinator and a light load, since every JVM compiles its code at once. */
-    private static final int MIN_CORES_FOR_FULL_SIZE = 8;
-
-    private static final long FULL_RATE = 50_000;
-    private static final long LIGHT_RATE = 2_000;
     private static final Duration MIN_DURATION = Duration.ofSeconds(10);
 
-    private final boolean fullSize = Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_FULL_SIZE;
+    private final DemoSize size = DemoSize.selectSize(Runtime.getRuntime().availableProcessors());
 
     @Spec
     private CommandSpec spec;
 
     @Option(names = "--rate", paramLabel = "N", description = "Events per second (default: from the cores).")
-    private long rate = fullSize ? FULL_RATE : LIGHT_RATE;
+    private long rate = size.rate();
 
-    @Option(names = "--duration", paramLabel = "DURATION", description = "Length of the load (default: 25s).")
-    private Duration duration = Duration.ofSeconds(25);
+    @Option(names = "--duration", paramLabel = "DURATION", description = "Length of the load (default: 20s).")
+    private Duration duration = Duration.ofSeconds(20);
 
     @Option(names = "--base-port", paramLabel = "P", description = "Use ports from P to P + 999 (default: free ones).")
     private @Nullable Integer basePort;
@@ -53,7 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
             throw CommandException.createUsageError("--duration must be at least " + MIN_DURATION.toSeconds() + "s");
         }
         ClusterSettings settings =
-                basePort == null ? ClusterLayout.findFreePorts(this::createSettings) : createSettings(basePort);
+                basePort == null ? ClusterLayout.findFreePorts(size::createSettings) : size.createSettings(basePort);
 
         // The nodes are detached, so on Ctrl-C the JVM must wait for this thread to stop them.
         CompletableFuture<Void> cleanup = new CompletableFuture<>();
@@ -62,16 +55,10 @@ public final class DemoCommand implements Callable<Integer> {
             commandThread.interrupt();
             cleanup.join();
         }));
-        try (Demo demo = new Demo(settings, spec.commandLine().getOut())) {
+        try (Demo demo = new Demo(size, settings, spec.commandLine().getOut())) {
             return demo.runDemo(rate, duration);
         } finally {
             cleanup.complete(null);
         }
-    }
-
-    /** Any two of the workers have enough slots for the job. */
-    private ClusterSettings createSettings(int port) {
-        return ClusterSettings.createUntuned(
-                WORKER_COUNT, Demo.JOB_SLOT_COUNT / 2, LOG_NODE_COUNT, fullSize ? 3 : 1, port);
     }
 }
