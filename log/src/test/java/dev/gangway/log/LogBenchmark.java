@@ -79,6 +79,11 @@ public final class LogBenchmark {
             FakeCoordinator coordinator = new FakeCoordinator(client, coordinatorAddress, 3);
             coordinator.setRetention(Duration.ofDays(1), 300 << 20);
             coordinator.setPins();
+            client.loop()
+                    .schedule(
+                            endNs - System.nanoTime(),
+                            () -> System.out.println(
+                                    "leader epoch: " + coordinator.getShard(1).leaderEpoch()));
             client.loop().schedule(startNs - System.nanoTime(), () -> {
                 startAppends(client, new Address("127.0.0.1", port + 2), OUTPUT_TOPIC, coordinator);
                 environments.get(0).loop().execute(() -> produce(0, new Load()));
@@ -197,6 +202,10 @@ public final class LogBenchmark {
                 .sorted()
                 .toArray();
         int count = sortedMs.length;
+        if (count == 0) {
+            System.out.println(name + ": nothing acknowledged; the load does not follow a leader change");
+            return;
+        }
         System.out.printf(
                 "%s: %.0f acknowledged/s, P50 %.1f ms, P99 %.1f ms, max %.1f ms%n",
                 name,
