@@ -76,6 +76,7 @@ final class RecoveryPolicy {
             for (PeerObservation peer : peers) {
                 GroupIdentity group = peer.status().group();
                 if (group != null
+                        && canServeInitialSnapshot(peer, group)
                         && group.founders().contains(self.peerId())
                         && (ledGroup == null || ledGroup.equals(group))) {
                     return new Decision.AcceptFounding(group, peer.status().findNodeId());
@@ -93,6 +94,13 @@ final class RecoveryPolicy {
         return superseded
                 ? new Decision.Retire("the group of generation=" + ledGroup.generation() + " has a leader")
                 : new Decision.Wait("copying the log from the leader");
+    }
+
+    /** A founder reports a position in the new generation once it has the snapshot itself. */
+    private static boolean canServeInitialSnapshot(PeerObservation peer, GroupIdentity group) {
+        return peer.link() == PeerObservation.Link.RESPONDING
+                && group.founders().contains(peer.status().peerId())
+                && peer.status().position().generation() == group.generation();
     }
 
     static List<PeerObservation> selectReachable(Collection<PeerObservation> observations, long nowNs) {

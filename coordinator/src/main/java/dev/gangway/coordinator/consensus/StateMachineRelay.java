@@ -70,8 +70,9 @@ final class StateMachineRelay {
 
     void announceFollowing(@Nullable String leaderId) {
         runOnLoop(() -> {
-            announcedSession = null;
+            // The ended session drops what the callback still proposes.
             stateMachine.onLeadershipChange(false, leaderId);
+            announcedSession = null;
         });
     }
 

@@ -52,7 +52,7 @@ function createServerRow(node) {
 }
 
 function renderServers(cluster) {
-  const heading = createHeading('Coordinators and log', `${cluster.shards.length} shards`);
+  const heading = createHeading('Coordinators and log', `shards: ${cluster.shards.length}`);
   if (cluster.under_replicated_shard_count > 0) {
     heading.append(createText('legend warning', `${cluster.under_replicated_shard_count} under-replicated`));
   }

@@ -35,7 +35,7 @@ class Graph {
     this.element.append(
       createSvgElement('path', {
         class: `edge ${severity}`,
-        d: `M${from.right},${from.y}C${bendX},${from.y} ${from.right},${to.y} ${bendX},${to.y}H${to.left}m-6,-4l6,4l-6,4`,
+        d: `M${from.right},${from.y}C${bendX},${from.y} ${from.right},${to.y} ${bendX},${to.y}H${to.left - 2}m-6,-4l6,4l-6,4`,
       }),
       createSvgElement('text', {...labelAttributes, y: to.y - 7}, label),
       createSvgElement('text', {...labelAttributes, y: to.y + 17, class: severity}, note));

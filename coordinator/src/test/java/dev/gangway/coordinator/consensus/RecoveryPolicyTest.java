@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryPolicyTest {
-    private static final int SEED_COUNT = Integer.getInteger("gangway.recoverySeeds", 100);
+    private static final int SEED_COUNT = Integer.getInteger("gangway.recoverySeeds", 200);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
