@@ -35,7 +35,8 @@ import java.util.function.Supplier;
  * <p>Thread ownership: the coordinator's event loop. {@link DispatchingAdminService} is the entry for other threads.
  */
 public final class LeaderAdminService implements AdminService {
-    private static final int MAX_REQUEST_ID_LENGTH = 64;
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderAdminService.class);
+private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final long POLL_INTERVAL_MS = 20;
 
     private final MetadataStore store;
@@ -227,13 +228,26 @@ public final class LeaderAdminService implements AdminService {
             throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
         }
         if (!store.getProposed().hasRequest(requestId)) {
-            Transaction transaction = store.beginTransaction();
-            decision.accept(transaction);
+            Transaction transaction = decide(decision);
             transaction.add(new Change.RecordRequest(requestId));
             store.propose(transaction.getChanges(), pendingResults::pollResults);
         }
         return pendingResults.awaitResult(
                 () -> store.getCommitted().hasRequest(requestId) ? result.get() : Optional.empty());
+    }
+
+    /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */
+    private Transaction decide(Consumer<Transaction> decision) {
+        Transaction transaction = store.beginTransaction();
+        try {
+            decision.accept(transaction);
+            return transaction;
+        } catch (AdminException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOG.error("An administrative command failed unexpectedly", e);
+            throw new AdminException(Kind.INVALID, "the coordinator cannot process the command: " + e);
+        }
     }
 
     private Optional<JobStatus> findStartedJob(String name) {

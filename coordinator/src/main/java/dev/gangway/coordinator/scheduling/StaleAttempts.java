@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class StaleAttempts {
     private StaleAttempts() {}
 
-    /** {@code needsWorker} tells whether the job's current attempt has tasks or a preload on this worker. */
+    /**
+     * {@code needsWorker} tells whether the job's current attempt has tasks or a preload on this worker. Such a worker
+     * keeps an older attempt too: its successor failed before it was deployed, and the next one needs the state.
+     */
     static void abortStaleAttempts(WorkerSession session, Metadata metadata, Predicate<Job> needsWorker) {
         Map<Long, HeldAttempt> heldAttempts = session.getHeldAttempts();
         for (long attempt : List.copyOf(heldAttempts.keySet())) {
@@ -32,7 +35,7 @@ final class StaleAttempts {
                     heldAttempts.put(attempt, new HeldAttempt(job.id(), true));
                     session.send(new CoordinatorMessage.Abort(attempt, true));
                 }
-            } else if (job == null || job.attempt().number() != attempt || !needsWorker.test(job)) {
+            } else if (job == null || !needsWorker.test(job)) {
                 heldAttempts.remove(attempt);
                 session.send(new CoordinatorMessage.Abort(attempt, false));
             }

@@ -145,7 +145,8 @@ public final class TopicOperations {
         }
         try {
             AvroSchemas.parseSchema(text);
-        } catch (AvroRuntimeException e) {
+        } catch (AvroRuntimeException | NullPointerException e) {
+// Avro throws the latter for a schema that is only an unknown type name.
             throw new AdminException(Kind.INVALID, "the schema is not valid Avro: " + e.getMessage());
         }
     }

@@ -1,0 +1,155 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.ProtocolChecker;
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CoordinatorFailoverTest {
+    enum Fault {
+        KILL,
+        POWER_LOSS,
+        PAUSE,
+        SHORT_PAUSE_OF_ALL,
+        PARTITION_FROM_NODES,
+        DRAIN
+    }
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void failoverRestartsNoGroupAndMovesNoShardLeader(Fault fault) {
+        for (long seed = 0; seed < 5; seed++) {
+            SimulatedCluster cluster = new SimulatedCluster(seed, 5, 4, 3);
+            cluster.submitJob("job", 4);
+            cluster.runForMs(500 + cluster.simulator.getRandom().nextInt(200));
+            JobStatus before = cluster.getJob("job");
+            SimulatedHost leader = cluster.getLeaderHost();
+            injectFault(cluster, leader, fault);
+            cluster.runForMs(3_000);
+            JobStatus after = cluster.waitUntilRunning("job", job -> true, 1);
+            assertThat(after.committedWatermark()).isGreaterThan(before.committedWatermark());
+
+            if (leader.isPaused()) {
+                leader.resume();
+            }
+            cluster.runForMs(5_000);
+            assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt())
+                    .isEqualTo(1);
+            assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.leaderEpoch() == 1);
+        }
+    }
+
+    private static void injectFault(SimulatedCluster cluster, SimulatedHost leader, Fault fault) {
+        switch (fault) {
+            case KILL -> leader.kill();
+            case POWER_LOSS -> leader.cutPower();
+            case PAUSE -> leader.pause();
+            case SHORT_PAUSE_OF_ALL -> {
+                SimulatedCluster.COORDINATOR_IDS.forEach(
+                        id -> cluster.getHost(id).pause());
+                cluster.runForMs(1_500);
+                SimulatedCluster.COORDINATOR_IDS.forEach(
+                        id -> cluster.getHost(id).resume());
+            }
+            case PARTITION_FROM_NODES -> cluster.simulator.getNetwork().isolate(leader);
+            case DRAIN -> {
+                cluster.changeNode(leader.getName(), AdminService::drainNode);
+                cluster.waitUntil(() -> cluster.getNode(leader.getName()).safeToStop(), 1);
+            }
+        }
+    }
+
+    @Test
+    void workerThatDiesWithTheLeaderIsReplacedAfterTheGracePeriod() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
+        String victim = cluster.submitJob("job", 4).workers().get(0);
+        cluster.getLeaderHost().kill();
+        cluster.getHost(victim).kill();
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 5);
+        assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly(victim);
+    }
+
+    @Test
+    void jobResumesAtFullParallelismAfterAPowerLossOfTheCluster() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, 4, 3);
+        cluster.submitJob("job", 8);
+        cluster.runForMs(1_000);
+        long epoch = cluster.getJob("job").committedEpoch();
+        cluster.simulator.getHosts().forEach(SimulatedHost::cutPower);
+        for (SimulatedHost host : cluster.simulator.getHosts()) {
+            host.restart();
+            cluster.runForMs(500);
+        }
+        JobStatus job = cluster.waitUntilRunning("job", status -> true, 10);
+        assertThat(job.parallelism()).isEqualTo(8);
+        assertThat(job.attempt()).isEqualTo(2);
+        assertThat(cluster.checker.getLastDeployment("job").base().epoch()).isGreaterThanOrEqualTo(epoch);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("coordinator.seeds", 12));
+    }
+
+    /** The {@link ProtocolChecker} checks safety throughout. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void jobsReturnToFullParallelismAfterRandomFaults(long seed) {
+        SimulatedCluster cluster = new SimulatedCluster(seed, 8, 3 + (int) (seed % 4), 4);
+        cluster.submitJob("first", 4);
+        cluster.submitJob("second", 2);
+        RandomGenerator random = cluster.simulator.getRandom();
+        List<SimulatedHost> hosts = cluster.simulator.getHosts();
+        for (int step = 0; step < 40; step++) {
+            SimulatedHost host =
+                    random.nextInt(6) == 0 ? cluster.getLeaderHost() : hosts.get(random.nextInt(hosts.size()));
+            switch (random.nextInt(12)) {
+                case 0 -> host.kill();
+                case 1 -> host.cutPower();
+                case 2 -> host.pause();
+                case 3 -> host.restart();
+                case 4 -> cluster.simulator.getNetwork().isolate(host);
+                case 5 -> cluster.simulator.getNetwork().resetConnections(host);
+                case 6 ->
+                    cluster.simulator
+                            .getNetwork()
+                            .cutOneWay(
+                                    host,
+                                    hosts.get((hosts.indexOf(host) + 1 + random.nextInt(hosts.size() - 1))
+                                            % hosts.size()));
+                case 7 -> cluster.consensus.setIsolated(cluster.consensus.getLeaderId(), true);
+                default -> endFaults(cluster);
+            }
+            cluster.runForMs(random.nextBoolean() ? random.nextInt(10) : random.nextInt(3_000));
+        }
+        endFaults(cluster);
+        cluster.runForMs(5_000);
+        cluster.waitUntilRunning("first", job -> true, 15);
+        cluster.waitUntilRunning("second", job -> true, 15);
+        cluster.waitUntilRunning("first", job -> job.parallelism() == 4, 330);
+        cluster.waitUntilRunning("second", job -> job.parallelism() == 2, 330);
+        cluster.waitUntil(() -> cluster.countRunningTasks() == 24, 1);
+        assertThat(cluster.getClusterStatus().unavailableShardCount()).isZero();
+    }
+
+    private static void endFaults(SimulatedCluster cluster) {
+        cluster.simulator.getNetwork().healAllLinks();
+        SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.consensus.setIsolated(id, false));
+        for (SimulatedHost host : cluster.simulator.getHosts()) {
+            if (host.isPaused()) {
+                host.resume();
+            } else if (!host.isRunning()) {
+                host.restart();
+            }
+        }
+    }
+}

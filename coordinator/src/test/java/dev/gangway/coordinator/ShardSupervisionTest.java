@@ -1,0 +1,172 @@
+package dev.gangway.coordinator;
+
+import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.FakeLogNode;
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ShardSupervisionTest {
+    private static SimulatedCluster startJob(int logNodeCount) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, logNodeCount);
+        cluster.submitJob("job", 2);
+        return cluster;
+    }
+
+    private static List<ShardStatus> listShards(SimulatedCluster cluster) {
+        return cluster.getClusterStatus().shards();
+    }
+
+    private static List<String> listLeaders(SimulatedCluster cluster, TopicKind kind) {
+        return listShards(cluster).stream()
+                .filter(shard -> shard.kind() == kind)
+                .map(ShardStatus::leader)
+                .toList();
+    }
+
+    private static void waitUntilLeadersLeave(SimulatedCluster cluster, String nodeId, double timeoutSeconds) {
+        cluster.waitUntil(
+                () -> listShards(cluster).stream()
+                        .allMatch(shard -> shard.available() && !shard.leader().equals(nodeId)),
+                timeoutSeconds);
+        assertThat(listLeaders(cluster, TopicKind.CHANGELOG)).isEqualTo(listLeaders(cluster, TopicKind.OUTPUT));
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+    }
+
+    @Test
+    void leadersAreBalancedAndReturnAfterAFailover() {
+        SimulatedCluster cluster = startJob(3);
+        List<String> leaders = listLeaders(cluster, TopicKind.OUTPUT);
+        assertThat(leaders).containsExactlyInAnyOrder("log-0", "log-1", "log-2");
+        assertThat(listLeaders(cluster, TopicKind.INPUT)).containsExactlyInAnyOrderElementsOf(leaders);
+
+        cluster.getHost("log-1").kill();
+        waitUntilLeadersLeave(cluster, "log-1", 0.1);
+        cluster.getHost("log-1").restart();
+        cluster.runForMs(10_000);
+        assertThat(listLeaders(cluster, TopicKind.OUTPUT)).doesNotContain("log-1");
+        cluster.waitUntil(() -> listLeaders(cluster, TopicKind.OUTPUT).equals(leaders), 20);
+    }
+
+    @Test
+    void silentLeaderIsReplaced() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.getHost("log-0").pause();
+        waitUntilLeadersLeave(cluster, "log-0", 1.5);
+    }
+
+    @Test
+    void stalledLeaderIsReplacedUnlessAllReplicasStall() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.logNodes.values().forEach(node -> node.stalledMs = 2_000);
+        cluster.runForMs(5_000);
+        assertThat(listShards(cluster)).allMatch(shard -> shard.leaderEpoch() == 1);
+        cluster.logNodes.values().forEach(node -> node.stalledMs = 0);
+        cluster.runForMs(500);
+        cluster.logNodes.get("log-2").stalledMs = 2_000;
+        waitUntilLeadersLeave(cluster, "log-2", 1.5);
+    }
+
+    @Test
+    void leaderThatAWorkerCannotReachIsReplacedWithoutARestart() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.behavior.unreachableLogNodes.put("worker-0", Set.of("log-1"));
+        waitUntilLeadersLeave(cluster, "log-1", 4);
+    }
+
+    @Test
+    void workerThatReachesNoLogNodeIsExcluded() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.behavior.unreachableLogNodes.put("worker-0", cluster.logNodes.keySet());
+        cluster.waitUntilRunning("job", job -> !job.workers().contains("worker-0"), 4);
+        assertThat(listShards(cluster)).allMatch(shard -> shard.leaderEpoch() == 1);
+    }
+
+    @Test
+    void failedReplicaIsRebuiltOnAnotherNodeAndIsNoLongerAFounder() {
+        SimulatedCluster cluster = startJob(4);
+        FakeLogNode failed = cluster.logNodes.get("log-0");
+        failed.diskFailed = true;
+        waitUntilLeadersLeave(cluster, "log-0", 0.5);
+        assertThat(cluster.getClusterStatus().underReplicatedShardCount()).isPositive();
+        cluster.waitUntil(() -> cluster.getClusterStatus().underReplicatedShardCount() == 0, 8);
+        assertThat(failed.getAssignment().topology().shards()).allSatisfy(shard -> {
+            assertThat(shard.replicas()).containsExactlyInAnyOrder("log-1", "log-2", "log-3");
+            assertThat(shard.foundingIncarnations()).doesNotContain(failed.getIncarnation());
+        });
+    }
+
+    @Test
+    void noReplicaIsReplacedWhileAnotherIsDown() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.addLogNode();
+        cluster.getHost("log-0").kill();
+        cluster.getHost("log-1").kill();
+        cluster.runForMs(10_000);
+        assertThat(listShards(cluster)).allMatch(shard -> !shard.replicas().contains("log-3"));
+        assertThat(listShards(cluster).get(0).detail()).contains("log-0 is down", "log-1 is down");
+
+        assertRefused(
+                () -> cluster.changeNode("log-2", AdminService::abandonReplicas), AdminError.Kind.CONFLICT, "alive");
+        cluster.changeNode("log-0", AdminService::abandonReplicas);
+        cluster.runForMs(10);
+        assertThat(cluster.logNodes.get("log-2").getAssignment().topology().shards())
+                .allMatch(shard -> shard.abandonedReplicas().equals(List.of("log-0")));
+    }
+
+    @Test
+    void drainIsSafeOnlyWhileTheOtherReplicasAreAMajority() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.getHost("log-2").kill();
+        cluster.changeNode("log-0", AdminService::drainNode);
+        cluster.runForMs(3_000);
+        assertThat(cluster.getNode("log-0").safeToStop()).isFalse();
+        cluster.getHost("log-2").restart();
+        cluster.waitUntil(() -> cluster.getNode("log-0").safeToStop(), 3);
+        assertThat(cluster.getNode("log-0").ledShardCount()).isZero();
+    }
+
+    @Test
+    void removalNeedsASpareNodeAndCompletesAfterTheRebuild() {
+        SimulatedCluster cluster = startJob(3);
+        assertRefused(
+                () -> cluster.changeNode("log-0", AdminService::removeNode), AdminError.Kind.CONFLICT, "new log node");
+        cluster.addLogNode();
+        cluster.runForMs(500);
+        cluster.changeNode("log-0", AdminService::removeNode);
+        cluster.waitUntil(() -> cluster.getNode("log-0").safeToStop(), 5);
+        assertThat(listShards(cluster))
+                .allMatch(shard ->
+                        shard.healthyReplicas().size() == 3 && !shard.replicas().contains("log-0"));
+        cluster.getHost("log-0").kill();
+        cluster.waitUntil(() -> cluster.getNode("log-0") == null, 2);
+    }
+
+    @Test
+    void shardsGainReplicasWhenLogNodesJoin() {
+        SimulatedCluster cluster = startJob(1);
+        cluster.addLogNode();
+        cluster.addLogNode();
+        cluster.waitUntil(
+                () -> listShards(cluster).stream()
+                        .allMatch(shard -> shard.healthyReplicas().size() == 3),
+                6);
+    }
+
+    @Test
+    void logNodeOfAnotherClusterGetsNoAssignment() {
+        SimulatedCluster cluster = startJob(1);
+        FakeLogNode foreign = cluster.logNodes.get(cluster.addLogNode());
+        foreign.clusterId = "another-cluster";
+        cluster.runForMs(3_000);
+        assertThat(foreign.getAssignment()).isNull();
+        assertThat(cluster.getNode("log-1")).isNull();
+    }
+}

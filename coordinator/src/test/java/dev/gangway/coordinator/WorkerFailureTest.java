@@ -1,0 +1,240 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.coordinator.fixtures.WorkerBehavior;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.cluster.Deployment;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkerFailureTest {
+    private static SimulatedCluster startJob(int workerCount, int parallelism) {
+        SimulatedCluster cluster = new SimulatedCluster(1, workerCount, 4, 3);
+        cluster.submitJob("job", parallelism);
+        return cluster;
+    }
+
+    @Test
+    void closedConnectionStartsTheNextAttemptWithoutWaitingForATimer() {
+        SimulatedCluster cluster = startJob(9, 8);
+        cluster.runForMs(1_013);
+        long killNs = cluster.simulator.getElapsedNs();
+        cluster.getHost("worker-3").kill();
+        cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofSeconds(1));
+        long attempt = cluster.checker.getLastDeployment("job").attempt();
+        cluster.simulator.runUntil(() -> cluster.checker.findStartTimeNs(attempt) != null, Duration.ofSeconds(1));
+        // Four simulated hops of at most 0.5 ms, and one commit of at most 2 ms.
+        assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - killNs)).isLessThan(Duration.ofMillis(5));
+
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 1);
+        assertThat(job.workers()).contains("worker-8").doesNotContain("worker-3");
+        assertThat(job.recentRestarts()).singleElement().satisfies(restart -> {
+            assertThat(restart.node()).isEqualTo("worker-3");
+            assertThat(restart.cause()).contains("closed its connection");
+            assertThat(restart.stallMs()).isBetween(1L, 100L);
+        });
+        Deployment deployment = cluster.checker.getLastDeployment("job");
+        assertThat(deployment.base().checkpoints()).hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
+        assertThat(deployment.base().watermark())
+                .isEqualTo(deployment.base().epoch() * WorkerBehavior.WATERMARK_STEP_MS);
+    }
+
+    @Test
+    void jobShrinksWaitsResumesAndGrowsBackAfterAPreload() {
+        SimulatedCluster cluster = startJob(4, 4);
+        cluster.getHost("worker-0").kill();
+        assertThat(cluster.waitUntilRunning("job", job -> job.parallelism() == 3, 1)
+                        .reason())
+                .contains("3 of 4");
+
+        cluster.getHost("worker-1").kill();
+        cluster.getHost("worker-2").kill();
+        cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.WAITING_FOR_SLOTS, 1);
+        cluster.runForMs(10);
+        assertThat(cluster.countRunningTasks()).isZero();
+        assertThat(cluster.getJob("job").runningTasks()).isZero();
+        assertThat(cluster.workers.get("worker-3").holdsState()).isTrue();
+
+        cluster.getHost("worker-1").restart();
+        long attempt = cluster.waitUntilRunning("job", job -> job.parallelism() == 2, 3)
+                .attempt();
+        cluster.behavior.preloadDelayMs = 4_000;
+        cluster.getHost("worker-0").restart();
+        cluster.getHost("worker-2").restart();
+        cluster.runForMs(5_000);
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == attempt, 1)
+                        .reason())
+                .contains("preloading");
+        assertThat(cluster.workers.get("worker-0").getPreloads().get(0).keyGroups())
+                .hasSize(3 * 16);
+        assertThat(cluster.waitUntilRunning("job", job -> job.parallelism() == 4, 3)
+                        .attempt())
+                .isEqualTo(attempt + 1);
+    }
+
+    @Test
+    void capacityGoesToMinimumsInSubmissionOrder() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 8, 4, 1);
+        cluster.submitJob("first", 4);
+        cluster.submitJob("second", 4);
+        List<String> victims = cluster.getJob("first").workers();
+        cluster.getHost(victims.get(0)).kill();
+        cluster.waitUntilRunning("first", job -> job.attempt() == 2 && job.parallelism() == 4, 1);
+        cluster.waitUntilRunning("second", job -> job.parallelism() == 3, 1);
+
+        cluster.workers.keySet().stream()
+                .filter(id -> cluster.getHost(id).isRunning())
+                .limit(4)
+                .toList()
+                .forEach(id -> cluster.getHost(id).kill());
+        cluster.waitUntilRunning("first", job -> job.parallelism() == 3, 2);
+        assertThat(cluster.getJob("second").state()).isEqualTo(JobState.WAITING_FOR_SLOTS);
+        assertThat(cluster.countRunningTasks()).isEqualTo(12);
+    }
+
+    @Test
+    void silentWorkersOfOneHostCauseOneRestartAndAreAbortedWhenTheyResume() {
+        SimulatedCluster cluster = startJob(12, 9);
+        cluster.runForMs(21_000);
+        List<String> paused = cluster.getJob("job").workers().subList(0, 3);
+        paused.forEach(id -> cluster.getHost(id).pause());
+        cluster.runForMs(450);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 2, 0.4);
+
+        paused.forEach(id -> cluster.getHost(id).resume());
+        cluster.runForMs(1_000);
+        assertThat(paused).noneMatch(id -> cluster.workers.get(id).holdsState());
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(2);
+    }
+
+    @Test
+    void pausesOfAnOverloadedHostRestartNothing() {
+        SimulatedCluster cluster = startJob(4, 4);
+        // A pause during the warm-up, then pauses that grow as the load does.
+        for (long pauseMs : new long[] {1_000, 0, 300, 700, 1_500}) {
+            cluster.getHost("worker-1").pause();
+            cluster.runForMs(pauseMs);
+            cluster.getHost("worker-1").resume();
+            cluster.runForMs(pauseMs == 0 ? 30_000 : 1_000);
+        }
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+    }
+
+    @Test
+    void jobKeepsItsPlacementAndStateThroughAPauseOfAllWorkers() {
+        SimulatedCluster cluster = startJob(8, 8);
+        cluster.runForMs(21_000);
+        Deployment before = cluster.checker.getLastDeployment("job");
+        cluster.workers.keySet().forEach(id -> cluster.getHost(id).pause());
+        cluster.runForMs(15_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.WAITING_FOR_SLOTS);
+
+        for (String id : cluster.workers.keySet()) {
+            cluster.getHost(id).resume();
+            cluster.runForMs(30);
+            assertThat(cluster.workers.get(id).holdsState()).isTrue();
+        }
+        cluster.waitUntilRunning("job", job -> job.attempt() == 2 && job.parallelism() == 8, 2);
+        assertThat(cluster.checker.getLastDeployment("job").stages())
+                .usingRecursiveComparison()
+                .isEqualTo(before.stages());
+    }
+
+    @Test
+    void hungWorkerIsExcludedWithGrowingBackoff() {
+        SimulatedCluster cluster = startJob(4, 4);
+        cluster.behavior.hungWorker = "worker-2";
+        JobStatus job =
+                cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-2"), 5);
+        assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly("worker-2");
+        assertThat(cluster.getNode("worker-2").state()).isEqualTo(NodeStatus.State.EXCLUDED);
+        cluster.runForMs(90_000);
+        // It was tried once more: one planned move and one restart.
+        cluster.waitUntilRunning("job", status -> status.restartCount() == 3, 1);
+    }
+
+    @Test
+    void brokenLinkExcludesOneOfItsEnds() {
+        SimulatedCluster cluster = startJob(5, 4);
+        List<String> link = cluster.getJob("job").workers().subList(1, 3);
+        cluster.behavior.brokenLink = link;
+        JobStatus job =
+                cluster.waitUntilRunning("job", status -> !status.workers().containsAll(link), 5);
+        assertThat(job.attempt()).isEqualTo(2);
+        assertThat(job.parallelism()).isEqualTo(4);
+    }
+
+    @Test
+    void slowWorkerLosesItsTasksInAPlannedMove() {
+        SimulatedCluster cluster = startJob(5, 4);
+        cluster.behavior.slowWorker = "worker-1";
+        JobStatus job =
+                cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 25);
+        assertThat(job.recentRestarts())
+                .extracting(JobStatus.Restart::cause)
+                .containsExactly("planned move: worker worker-1 was slow for 10 s");
+    }
+
+    @Test
+    void workerThatKeepsDyingIsExcluded() {
+        SimulatedCluster cluster = startJob(4, 4);
+        for (int round = 0; round < 3; round++) {
+            cluster.waitUntilRunning("job", job -> job.parallelism() == 4, 4);
+            cluster.getHost("worker-0").restart();
+            cluster.runForMs(100);
+        }
+        cluster.runForMs(5_000);
+        assertThat(cluster.getNode("worker-0").state()).isEqualTo(NodeStatus.State.EXCLUDED);
+        assertThat(cluster.getJob("job").parallelism()).isEqualTo(3);
+    }
+
+    @Test
+    void secondBrokenConnectionExcludesThePeer() {
+        SimulatedCluster cluster = startJob(5, 4);
+        cluster.workers.get("worker-0").failAttempts("connection closed", "worker-2", false);
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
+                .contains("worker-2");
+        cluster.workers.get("worker-0").failAttempts("connection closed", "worker-2", false);
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 3, 1).workers())
+                .doesNotContain("worker-2");
+    }
+
+    @Test
+    void errorOfTheOnlyWorkerRestartsWithBackoff() {
+        SimulatedCluster cluster = startJob(1, 1);
+        for (int round = 0; round < 400; round++) {
+            cluster.workers.get("worker-0").failAttempts("error", null, false);
+            cluster.runForMs(50);
+        }
+        assertThat(cluster.getJob("job").attempt()).isBetween(5L, 14L);
+        cluster.waitUntilRunning("job", job -> true, 6);
+    }
+
+    @Test
+    void drainMovesTasksButNeverStopsTheJob() {
+        SimulatedCluster cluster = startJob(3, 3);
+        assertThat(cluster.changeNode("worker-0", AdminService::drainNode).safeToStop())
+                .isFalse();
+        cluster.waitUntil(() -> cluster.getNode("worker-0").safeToStop(), 1);
+        cluster.getHost("worker-0").restart();
+        cluster.changeNode("worker-1", AdminService::drainNode);
+        cluster.runForMs(5_000);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1);
+        assertThat(cluster.getNode("worker-1").safeToStop()).isFalse();
+        assertThat(cluster.getNode("worker-1").detail()).contains("min_parallelism");
+
+        cluster.changeNode("worker-0", AdminService::undrainNode);
+        cluster.waitUntil(() -> cluster.getNode("worker-1").safeToStop(), 1);
+        cluster.changeNode("worker-1", AdminService::removeNode);
+        cluster.getHost("worker-1").kill();
+        cluster.waitUntil(() -> cluster.getNode("worker-1") == null, 2);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 3, 1);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.gangway.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.coordinator.fixtures.JobSpecs;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.runtime.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MetadataStateMachineTest {
+    private final List<byte[]> appended = new ArrayList<>();
+    private final List<MetadataStore> terms = new ArrayList<>();
+    private final MetadataStateMachine stateMachine =
+            new MetadataStateMachine(new RecordingLog(), new Random(1), store -> {
+                terms.add(store);
+                return new MetadataStateMachine.Term() {
+                    @Override
+                    public void onCommit(List<Change> changes) {}
+
+                    @Override
+                    public void end() {}
+                };
+            });
+
+    private final class RecordingLog implements MetadataLog {
+        @Override
+        public void start(StateMachine machine) {}
+
+        @Override
+        public void append(byte[] command) {
+            appended.add(command);
+        }
+
+        @Override
+        public void transferLeadership() {}
+
+        @Override
+        public List<String> getHealthyReplicas() {
+            return List.of();
+        }
+
+        @Override
+        public String getRecoveryStatus() {
+            return null;
+        }
+    }
+
+    private byte[] propose(Change... changes) {
+        terms.get(terms.size() - 1).propose(List.of(changes));
+        return appended.get(appended.size() - 1);
+    }
+
+    private Metadata getCommitted() {
+        return terms.get(terms.size() - 1).getCommitted();
+    }
+
+    private static Change createCommit(long attempt, long epoch) {
+        return new Change.CommitEpoch(
+                1, attempt, epoch, epoch, List.of(new SourceCheckpoint(0, epoch, new byte[] {1})), List.of(), 0);
+    }
+
+    private static Change createAttempt() {
+        TaskGroup group =
+                new TaskGroup(1, List.of(new TaskGroup.Member("worker", 1, 0, new Address("host", 1))), List.of());
+        return new Change.BeginAttempt(
+                1, JobState.RECOVERING, "", group, new JobStatus.Restart(1, null, "cause", null));
+    }
+
+    @BeforeEach
+    void startJob() {
+        stateMachine.onLeadershipChange(true, "coordinator");
+        JobDefinition job =
+                new JobDefinition(JobSpecs.createSpec("job", 1), 1, 1, 2, List.of(), 2, List.of(), List.of());
+        stateMachine.apply(propose(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
+    }
+
+    @Test
+    void commitOfAReplacedAttemptIsIgnored() {
+        stateMachine.apply(propose(createAttempt()));
+        stateMachine.apply(propose(createCommit(1, 6)));
+        assertThat(getCommitted().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 2, 5, 5));
+    }
+
+    @Test
+    void delayedCommandOfAnEarlierTermIsIgnoredAfterALaterDecision() {
+        byte[] delayed = propose(createCommit(1, 6));
+        stateMachine.onLeadershipChange(true, "coordinator");
+        stateMachine.apply(propose(new Change.RecordRequest("later")));
+        stateMachine.apply(delayed);
+        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+    }
+
+    @Test
+    void delayedCommandThatComesFirstInvalidatesTheNewTermsDecisions() {
+        byte[] delayed = propose(createCommit(1, 6));
+        stateMachine.onLeadershipChange(true, "coordinator");
+        byte[] restart = propose(createAttempt());
+        stateMachine.apply(delayed);
+        stateMachine.apply(restart);
+        assertThat(terms).hasSize(3);
+        assertThat(terms.get(2).getProposed().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 1, 0, 6));
+    }
+
+    @Test
+    void snapshotRestoresTheSameStateAndRefusesDamage() {
+        byte[] snapshot = stateMachine.takeSnapshot();
+        stateMachine.apply(propose(createCommit(1, 9)));
+        stateMachine.restoreSnapshot(snapshot);
+        assertThat(stateMachine.takeSnapshot()).isEqualTo(snapshot);
+
+        snapshot[snapshot.length / 2] ^= 1;
+        assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("checksum");
+        snapshot[0] = 2;
+        assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("version=2");
+    }
+}
