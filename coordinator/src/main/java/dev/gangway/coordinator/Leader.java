@@ -139,11 +139,11 @@ final class Leader implements MetadataStateMachine.Term, Membership.Listener {
 
     @Override
     public void onLoss(List<String> nodeIds, String cause) {
+        LOG.info("Lost {}: {}", nodeIds, cause);
         executor.handleLoss(nodeIds, cause);
         if (nodeIds.stream().anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) != null)) {
             leaderSupervisor.superviseLeaders();
         }
-        LOG.info("Lost {}: {}", nodeIds, cause);
     }
 
     @Override

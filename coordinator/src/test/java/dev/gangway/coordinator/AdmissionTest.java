@@ -41,13 +41,21 @@ class AdmissionTest {
                 .map(name -> new AdminRequest.SubmitJob(name, JobSpecs.createSpec(name, 100)))
                 .toList();
         AdminService leader = cluster.getLeaderService();
+        List<CompletableFuture<JobStatus>> firstTries = new ArrayList<>();
         for (AdminRequest.SubmitJob request : requests) {
-            cluster.simulator.schedule(Duration.ofNanos(random.nextLong(2_000_000)), () -> leader.submitJob(request));
+            cluster.simulator.schedule(
+                    Duration.ofNanos(random.nextLong(2_000_000)), () -> firstTries.add(leader.submitJob(request)));
         }
         if (seed % 3 == 0) {
             cluster.simulator.schedule(Duration.ofNanos(random.nextLong(8_000_000)), cluster.getLeaderHost()::kill);
         }
         cluster.runForMs(10);
+        if (seed % 3 != 0) {
+            assertThat(firstTries)
+                    .as("the refusal is immediate")
+                    .filteredOn(CompletableFuture::isCompletedExceptionally)
+                    .hasSize(1);
+        }
 
         List<String> admitted = new ArrayList<>();
         for (AdminRequest.SubmitJob request : requests) {

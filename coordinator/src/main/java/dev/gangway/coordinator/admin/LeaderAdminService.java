@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The administrative commands during one leader term. A refusal is thrown rather than returned as a failed future.
@@ -36,7 +38,7 @@ import java.util.function.Supplier;
  */
 public final class LeaderAdminService implements AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderAdminService.class);
-private static final int MAX_REQUEST_ID_LENGTH = 64;
+    private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final long POLL_INTERVAL_MS = 20;
 
     private final MetadataStore store;

@@ -28,6 +28,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deploys one attempt and drives its epochs.
@@ -43,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * driver repeats its commands, so it continues where the former leader stopped.
  */
 public final class AttemptDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(AttemptDriver.class);
+
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
@@ -186,6 +190,11 @@ public final class AttemptDriver {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
             Session.broadcast(listSessions(), new CoordinatorMessage.Start(getAttempt()));
             startEpochs();
+            LOG.info(
+                    "Job {} started attempt={} on {} workers",
+                    deployment.spec().name(),
+                    getAttempt(),
+                    incarnations.size());
         }
     }
 

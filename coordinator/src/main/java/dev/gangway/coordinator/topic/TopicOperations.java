@@ -146,7 +146,7 @@ public final class TopicOperations {
         try {
             AvroSchemas.parseSchema(text);
         } catch (AvroRuntimeException | NullPointerException e) {
-// Avro throws the latter for a schema that is only an unknown type name.
+            // Avro throws the latter for a schema that is only an unknown type name.
             throw new AdminException(Kind.INVALID, "the schema is not valid Avro: " + e.getMessage());
         }
     }
