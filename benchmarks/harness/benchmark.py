@@ -26,7 +26,7 @@ from .usage import compute_usage, measure_directory_bytes, take_snapshot
 LOAD_JAVA_OPTIONS = "-Xms2g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
-RECOUNT_NICENESS = 10
+RECOUNT_NICENESS = 5
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
 
 

@@ -13,10 +13,13 @@ public interface Consumers {
     /** Blocking calls wait this long for an unavailable log. */
     int API_TIMEOUT_MS = 180_000;
 
-    Consumer<byte[], byte[]> createConsumer(int maxPollRecords, int maxPartitionFetchBytes);
+    /** A pending fetch delays that of a resumed partition, so a consumer that pauses partitions needs a short wait. */
+    record FetchLimits(int maxPollRecords, int maxPartitionBytes, int maxWaitMs) {}
+
+    Consumer<byte[], byte[]> createConsumer(FetchLimits limits);
 
     static Consumers fromOptions(ClientOptions options) {
-        return (maxPollRecords, maxPartitionFetchBytes) -> new KafkaConsumer<>(
+        return limits -> new KafkaConsumer<>(
                 options.createProperties(Map.of(
                         "auto.offset.reset",
                         "none",
@@ -26,14 +29,11 @@ public interface Consumers {
                         "read_committed",
                         "default.api.timeout.ms",
                         API_TIMEOUT_MS,
-                        "fetch.max.wait.ms",
-                        100,
+                        "fetch.max.wait.ms", limits.maxWaitMs(),
                         "fetch.max.bytes",
                         8 << 20,
-                        "max.poll.records",
-                        maxPollRecords,
-                        "max.partition.fetch.bytes",
-                        maxPartitionFetchBytes)),
+                        "max.poll.records", limits.maxPollRecords(),
+                        "max.partition.fetch.bytes", limits.maxPartitionBytes())),
                 new ByteArrayDeserializer(),
                 new ByteArrayDeserializer());
     }

@@ -26,8 +26,7 @@ public final class LogProbe implements AutoCloseable {
     /** The smallest and the largest time, over all partitions, that a row topic has reached. */
     public record RowTimes(long minMs, long maxMs) {}
 
-    private static final int MAX_POLL_RECORDS = 4000;
-    private static final int MAX_PARTITION_FETCH_BYTES = 64 << 10;
+    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(4000, 64 << 10, 5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final Map<TopicPartition, ConsumerRecord<byte[], byte[]>> lastRecords = new HashMap<>();
@@ -40,7 +39,7 @@ public final class LogProbe implements AutoCloseable {
 
     public LogProbe(Consumers consumers, Job job) {
         this.job = job;
-        consumer = consumers.createConsumer(MAX_POLL_RECORDS, MAX_PARTITION_FETCH_BYTES);
+        consumer = consumers.createConsumer(FETCH_LIMITS);
         inputPartitions = listPartitions(job.source().topic());
         List<String> rowTopics = job.listRowTopics();
         probedRowPartitions = rowTopics.isEmpty() ? List.of() : listPartitions(rowTopics.get(0));

@@ -17,8 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Reads a share of one topic's partitions from their beginning, in steps that keep them aligned in time. */
 public final class TopicReader implements AutoCloseable {
-    private static final int MAX_POLL_RECORDS = 4000;
-    private static final int MAX_PARTITION_FETCH_BYTES = 512 << 10;
+    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(4000, 512 << 10, 5);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private static final class Cursor {
@@ -39,7 +38,7 @@ public final class TopicReader implements AutoCloseable {
     public TopicReader(
             Consumers consumers, String topic, int shareIndex, int shareCount, ToLongFunction<LogRecord> handler) {
         this.handler = handler;
-        consumer = consumers.createConsumer(MAX_POLL_RECORDS, MAX_PARTITION_FETCH_BYTES);
+        consumer = consumers.createConsumer(FETCH_LIMITS);
         List<TopicPartition> partitions = Consumers.listPartitions(consumer, topic, shareIndex, shareCount);
         consumer.assign(partitions);
         consumer.beginningOffsets(partitions).forEach((partition, offset) -> {

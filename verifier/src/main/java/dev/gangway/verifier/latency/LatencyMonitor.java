@@ -27,8 +27,7 @@ import org.apache.kafka.common.TopicPartition;
  * so a recount that falls behind adds no latency.
  */
 public final class LatencyMonitor implements AutoCloseable {
-    private static final int MAX_POLL_RECORDS = 50_000;
-    private static final int MAX_PARTITION_FETCH_BYTES = 1 << 20;
+    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(50_000, 1 << 20, 100);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final long GC_SAMPLE_INTERVAL_MS = 100;
 
@@ -48,7 +47,7 @@ public final class LatencyMonitor implements AutoCloseable {
             topics.add(latency);
             for (int index = 0; index < consumersPerTopic; index++) {
                 Consumer<byte[], byte[]> consumer =
-                        consumers.createConsumer(MAX_POLL_RECORDS, MAX_PARTITION_FETCH_BYTES);
+                        consumers.createConsumer(FETCH_LIMITS);
                 List<TopicPartition> partitions = Consumers.listPartitions(consumer, topic, index, consumersPerTopic);
                 consumer.assign(partitions);
                 consumer.endOffsets(partitions).forEach(consumer::seek);

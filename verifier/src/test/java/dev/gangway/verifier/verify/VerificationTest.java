@@ -71,7 +71,7 @@ class VerificationTest {
             throws IOException {
         options.threadCount = 3;
         try (var verification = new Verification(
-                (maxPollRecords, maxFetchBytes) -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
+                limits -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
             return verification.runRecount();
         }
     }
