@@ -18,7 +18,6 @@ final class AvroDecoder extends RecordDecoder {
 
     private final Field[] fields;
     private final byte[] buffer = new byte[MAX_KEY_BYTES];
-    private BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(new byte[0], null);
 
     AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames) {
         super(keyNames, numberNames);
@@ -30,26 +29,27 @@ final class AvroDecoder extends RecordDecoder {
 
     @Override
     boolean readFields(byte[] value) throws IOException {
-        decoder = DecoderFactory.get().binaryDecoder(value, decoder);
+        // A reused decoder is in the old generation, where each of its reference updates costs a write barrier.
+        BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         for (Field field : fields) {
             if (field.keyIndex() < 0 && field.numberIndex() < 0) {
                 GenericDatumReader.skip(field.schema(), decoder);
             } else {
-                readField(field, field.schema());
+                readField(decoder, field, field.schema());
             }
         }
         return decoder.isEnd();
     }
 
-    private void readField(Field field, Schema schema) throws IOException {
+    private void readField(BinaryDecoder decoder, Field field, Schema schema) throws IOException {
         switch (schema.getType()) {
-            case UNION -> readField(field, schema.getTypes().get(decoder.readIndex()));
+            case UNION -> readField(decoder, field, schema.getTypes().get(decoder.readIndex()));
             case INT -> setInteger(field, schema, decoder.readInt());
             case LONG -> setInteger(field, schema, decoder.readLong());
-            case STRING -> readBytes(field, decoder.readLong(), true);
-            case BYTES -> readBytes(field, decoder.readLong(), false);
-            case FIXED -> readBytes(field, schema.getFixedSize(), false);
-            case ENUM -> readSymbol(field, schema);
+            case STRING -> readBytes(decoder, field, decoder.readLong(), true);
+            case BYTES -> readBytes(decoder, field, decoder.readLong(), false);
+            case FIXED -> readBytes(decoder, field, schema.getFixedSize(), false);
+            case ENUM -> readSymbol(decoder, field, schema);
             default -> GenericDatumReader.skip(schema, decoder);
         }
     }
@@ -70,14 +70,14 @@ final class AvroDecoder extends RecordDecoder {
         return type instanceof LogicalTypes.TimestampNanos ? Math.floorDiv(time, 1_000_000) : time;
     }
 
-    private void readSymbol(Field field, Schema schema) throws IOException {
+    private void readSymbol(BinaryDecoder decoder, Field field, Schema schema) throws IOException {
         byte[] symbol = schema.getEnumSymbols().get(decoder.readEnum()).getBytes(UTF_8);
         if (field.keyIndex() >= 0) {
             keys[field.keyIndex()].setText(symbol, symbol.length);
         }
     }
 
-    private void readBytes(Field field, long encodedLength, boolean isText) throws IOException {
+    private void readBytes(BinaryDecoder decoder, Field field, long encodedLength, boolean isText) throws IOException {
         if (encodedLength < 0 || encodedLength > MAX_KEY_BYTES) {
             throw new IOException("length=" + encodedLength + " is outside 0.." + MAX_KEY_BYTES);
         }

@@ -29,11 +29,14 @@ public interface Consumers {
                         "read_committed",
                         "default.api.timeout.ms",
                         API_TIMEOUT_MS,
-                        "fetch.max.wait.ms", limits.maxWaitMs(),
+                        "fetch.max.wait.ms",
+                        limits.maxWaitMs(),
                         "fetch.max.bytes",
                         8 << 20,
-                        "max.poll.records", limits.maxPollRecords(),
-                        "max.partition.fetch.bytes", limits.maxPartitionBytes())),
+                        "max.poll.records",
+                        limits.maxPollRecords(),
+                        "max.partition.fetch.bytes",
+                        limits.maxPartitionBytes())),
                 new ByteArrayDeserializer(),
                 new ByteArrayDeserializer());
     }

@@ -3,8 +3,9 @@ package dev.gangway.verifier.kafka;
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +22,8 @@ public final class TopicReader implements AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private static final class Cursor {
-        /** Polled, but not yet delivered. */
-        final ArrayDeque<ConsumerRecord<byte[], byte[]>> records = new ArrayDeque<>();
+        /** Polled, but not yet delivered. The partition is paused until they are. */
+        Iterator<ConsumerRecord<byte[], byte[]>> records = Collections.emptyIterator();
 
         long nextOffset;
         long endOffset;
@@ -71,7 +72,7 @@ public final class TopicReader implements AutoCloseable {
             ConsumerRecords<byte[], byte[]> polled = pollRecords();
             for (TopicPartition partition : polled.partitions()) {
                 Cursor cursor = cursors.computeIfAbsent(partition, unused -> new Cursor());
-                cursor.records.addAll(polled.records(partition));
+                cursor.records = polled.records(partition).iterator();
                 activeCount -= deliverRecords(partition, cursor, timeMs) ? 0 : 1;
                 lastProgressNs = System.nanoTime();
             }
@@ -87,8 +88,8 @@ public final class TopicReader implements AutoCloseable {
 
     /** Returns whether the partition needs more records; otherwise it is paused. */
     private boolean deliverRecords(TopicPartition partition, Cursor cursor, long timeMs) {
-        while (!cursor.records.isEmpty() && cursor.nextOffset < cursor.endOffset) {
-            ConsumerRecord<byte[], byte[]> record = cursor.records.remove();
+        while (cursor.records.hasNext() && cursor.nextOffset < cursor.endOffset) {
+            ConsumerRecord<byte[], byte[]> record = cursor.records.next();
             long recordTimeMs = handler.applyAsLong(new LogRecord(
                     record.topic(),
                     record.partition(),
@@ -98,6 +99,9 @@ public final class TopicReader implements AutoCloseable {
                     record.value()));
             cursor.timeMs = Math.max(cursor.timeMs, Math.min(recordTimeMs, Recount.END_MS - 1));
             cursor.nextOffset = record.offset() + 1;
+        }
+        if (!cursor.records.hasNext()) {
+            cursor.records = Collections.emptyIterator();
         }
         boolean isActive = cursor.nextOffset < cursor.endOffset && cursor.timeMs <= timeMs;
         if (isActive && cursor.isPaused) {

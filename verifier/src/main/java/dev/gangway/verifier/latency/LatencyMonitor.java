@@ -46,8 +46,7 @@ public final class LatencyMonitor implements AutoCloseable {
             var latency = new TopicLatency(topic, slideMs, job.source().maxOutOfOrdernessMs(), warmUpMs, timeline);
             topics.add(latency);
             for (int index = 0; index < consumersPerTopic; index++) {
-                Consumer<byte[], byte[]> consumer =
-                        consumers.createConsumer(FETCH_LIMITS);
+                Consumer<byte[], byte[]> consumer = consumers.createConsumer(FETCH_LIMITS);
                 List<TopicPartition> partitions = Consumers.listPartitions(consumer, topic, index, consumersPerTopic);
                 consumer.assign(partitions);
                 consumer.endOffsets(partitions).forEach(consumer::seek);

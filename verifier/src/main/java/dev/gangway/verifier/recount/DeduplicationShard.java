@@ -29,6 +29,9 @@ final class DeduplicationShard {
     private long pendingCount;
     private long canonicalCount;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
+    private long prefetchedBits;
+
     DeduplicationShard(Job job, Exchanges exchanges, ExceptionIndex exceptions, Violations violations) {
         this.job = job;
         this.exceptions = exceptions;
@@ -65,13 +68,18 @@ final class DeduplicationShard {
 
     void decideCandidatesBefore(long horizonMs) {
         while (candidates.peekTimeMs() < horizonMs) {
+            matcher.matchReceivedThrough(candidates.peekTimeMs());
             LongArrayList list = candidates.removeEarliestList();
             long[] entries = list.elements();
             int count = list.size() / candidateLength;
             starts = IntArrays.grow(starts, count);
+            long bits = 0;
             for (int index = 0; index < count; index++) {
-                starts[index] = index * candidateLength;
+                int start = index * candidateLength;
+                starts[index] = start;
+                bits |= ids.prefetchEntry(entries[start + Candidates.ID_HIGH], entries[start + Candidates.ID_LOW]);
             }
+            prefetchedBits = bits;
             IntArrays.quickSort(
                     starts,
                     0,
@@ -83,6 +91,7 @@ final class DeduplicationShard {
             }
             pendingCount -= count;
         }
+        matcher.matchReceivedThrough(horizonMs);
     }
 
     private void decideCandidate(long[] entries, int start) {

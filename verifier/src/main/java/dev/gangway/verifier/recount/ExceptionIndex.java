@@ -18,13 +18,14 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The exception rows whose input records are not yet classified.
  *
- * <p>Thread ownership: one thread adds rows, in a phase of its own. Later, each input partition's rows are removed by
+ * <p>Thread ownership: any thread adds rows, in a phase of its own. Later, each input partition's rows are removed by
  * the thread that reads that partition.
  */
 final class ExceptionIndex {
@@ -33,7 +34,10 @@ final class ExceptionIndex {
 
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    private static final int MAX_REMEMBERED_IDS = 1 << 20;
+    private static final Map<String, Reason> REASONS_BY_TEXT = Stream.of(
+                    Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE)
+            .collect(Collectors.toMap(Reason::getText, reason -> reason));
+    private static final int MAX_REMEMBERED_IDS = 1 << 16;
 
     private final Int2ObjectOpenHashMap<Long2ObjectOpenHashMap<Row>> rowsByPartition = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<LongArrayList> lateWatermarksById = new Long2ObjectOpenHashMap<>();
@@ -54,24 +58,45 @@ final class ExceptionIndex {
     /** Returns the row's watermark. */
     long addRow(LogRecord record) {
         JsonNode value = parseValue(record.value());
-        Reason reason = findReason(value.path("reason").asText());
+        Reason reason = REASONS_BY_TEXT.get(value.path("reason").asText());
         if (reason == null || !hasValidFields(value, reason)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, topic, record::describeLocation);
             return Recount.START_MS;
         }
-        countsByReason.merge(reason.getText(), 1L, Long::sum);
         Row row = new Row(reason, value.path("watermark").asLong(), readEventId(record, value), record.packLocation());
+        storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row);
+        return row.watermarkMs();
+    }
+
+    private synchronized void storeRow(int inputPartition, long inputOffset, Row row) {
+        countsByReason.merge(row.reason().getText(), 1L, Long::sum);
         Row earlierRow = rowsByPartition
-                .computeIfAbsent(value.path("partition").asInt(), unused -> new Long2ObjectOpenHashMap<>())
-                .putIfAbsent(value.path("offset").asLong(), row);
+                .computeIfAbsent(inputPartition, unused -> new Long2ObjectOpenHashMap<>())
+                .putIfAbsent(inputOffset, row);
         if (earlierRow != null) {
-            violations.addViolation(Violation.DUPLICATE_ROW, topic, record::describeLocation);
-        } else if (reason == Reason.LATE && row.eventId().isPresent()) {
+            reportRow(Violation.DUPLICATE_ROW, row);
+        }
+        if (!row.eventId().isPresent()) {
+            return;
+        }
+        long idHigh = row.eventId().getHigh();
+        if (row.reason() == Reason.LATE) {
             lateWatermarksById
-                    .computeIfAbsent(row.eventId().getHigh(), unused -> new LongArrayList(1))
+                    .computeIfAbsent(idHigh, unused -> new LongArrayList(1))
                     .add(row.watermarkMs());
         }
-        return row.watermarkMs();
+        int outputPartition = Locations.getPartition(row.location());
+        int earlierPartition = outputPartitionsById.putAndMoveToLast(idHigh, outputPartition);
+        if (earlierPartition >= 0 && earlierPartition != outputPartition) {
+            reportRow(Violation.KEY_IN_SEVERAL_PARTITIONS, row);
+        }
+        if (outputPartitionsById.size() > MAX_REMEMBERED_IDS) {
+            outputPartitionsById.removeFirstInt();
+        }
+    }
+
+    private void reportRow(Violation kind, Row row) {
+        violations.addViolation(kind, topic, () -> Locations.describeLocation(row.location()));
     }
 
     @Nullable
@@ -116,13 +141,6 @@ final class ExceptionIndex {
         KeyHash eventId = new KeyHash();
         if (text != null) {
             eventId.setFromKeyText(text, hasBinaryIds);
-            int earlierPartition = outputPartitionsById.putAndMoveToLast(eventId.getHigh(), record.partition());
-            if (earlierPartition >= 0 && earlierPartition != record.partition()) {
-                violations.addViolation(Violation.KEY_IN_SEVERAL_PARTITIONS, topic, record::describeLocation);
-            }
-            if (outputPartitionsById.size() > MAX_REMEMBERED_IDS) {
-                outputPartitionsById.removeFirstInt();
-            }
         }
         return eventId;
     }
@@ -133,13 +151,6 @@ final class ExceptionIndex {
         } catch (IOException e) {
             return MissingNode.getInstance();
         }
-    }
-
-    private static @Nullable Reason findReason(String text) {
-        return Stream.of(Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE)
-                .filter(reason -> reason.getText().equals(text))
-                .findFirst()
-                .orElse(null);
     }
 
     private static boolean hasValidFields(JsonNode value, Reason reason) {

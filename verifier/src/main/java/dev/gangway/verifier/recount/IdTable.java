@@ -30,6 +30,12 @@ final class IdTable {
         this.retentionMs = retentionMs;
     }
 
+    /** See {@link CountTable#prefetchEntry}. */
+    long prefetchEntry(long idHigh, long idLow) {
+        long[] words = selectSegment(idLow).words;
+        return words[findHomeIndex(words, idHigh)];
+    }
+
     /** Whether the id has a canonical copy at most the retention before {@code timeMs}. */
     boolean isRetained(long idHigh, long idLow, long timeMs) {
         long[] words = selectSegment(idLow).words;
@@ -78,11 +84,15 @@ final class IdTable {
 
     /** Returns the index of the id's entry, or of the empty entry that ends its probe sequence. */
     private static int findIndex(long[] words, long idHigh, long idLow) {
-        int index = 2 * (int) (((idHigh >>> 32) * (words.length / 2)) >>> 32);
+        int index = findHomeIndex(words, idHigh);
         while (words[index + 1] != 0 && (words[index] != idHigh || (words[index + 1] ^ idLow) >>> TIME_BITS != 0)) {
             index = index + 2 == words.length ? 0 : index + 2;
         }
         return index;
+    }
+
+    private static int findHomeIndex(long[] words, long idHigh) {
+        return 2 * (int) (((idHigh >>> 32) * (words.length / 2)) >>> 32);
     }
 
     /** Clamps to about 4,400 years around 1970; the result is never 0. */

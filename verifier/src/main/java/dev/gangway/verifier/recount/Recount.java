@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * <p>The caller repeats three phases that must not overlap, and then calls {@link #finishRecount}:
  *
  * <ol>
- *   <li>Add exception rows, from one thread.
+ *   <li>Add exception rows, with one sink per thread.
  *   <li>Add input records whose exception rows have all been added, and unique and count rows, with one sink per thread
  *       and topic.
  *   <li>{@link #advanceHorizon}, which decides everything before the horizon and frees its memory.

@@ -21,6 +21,7 @@ final class RowMatcher {
     /** Positive for a received row and negative for an expected row; 0 if absent. Slot n starts at n * rowLength. */
     private final Long2IntOpenHashMap signedSlots = new Long2IntOpenHashMap();
 
+    private final TimeQueue receivedRows = new TimeQueue();
     private final LongArrayList rows = new LongArrayList();
     private final IntArrayList freeSlots = new IntArrayList();
     private final String topic;
@@ -44,7 +45,18 @@ final class RowMatcher {
     }
 
     void addReceivedRow(long[] entries, int start) {
-        addRow(entries, start, 1);
+        LongArrayList list = receivedRows.getOrCreateList(Math.min(entries[start + TIME], Recount.END_MS));
+        list.addElements(list.size(), entries, start, rowLength);
+    }
+
+    /** Received rows wait in time order until their expected rows are due, which keeps the hash table in the cache. */
+    void matchReceivedThrough(long timeMs) {
+        while (receivedRows.peekTimeMs() <= timeMs) {
+            LongArrayList list = receivedRows.removeEarliestList();
+            for (int start = 0; start < list.size(); start += rowLength) {
+                addRow(list.elements(), start, 1);
+            }
+        }
     }
 
     boolean hasUnmatchedReceivedRow(long key, long timeMs) {
@@ -77,6 +89,7 @@ final class RowMatcher {
             releaseSlot(signedSlot);
             return true;
         });
+        signedSlots.trim();
     }
 
     private void addRow(long[] entries, int start, int sign) {
@@ -102,13 +115,12 @@ final class RowMatcher {
     }
 
     private boolean hasSameCounts(long[] entries, int start, int storedStart) {
-        return Arrays.equals(
-                entries,
-                start + COUNTS,
-                start + rowLength,
-                rows.elements(),
-                storedStart + COUNTS,
-                storedStart + rowLength);
+        for (int index = COUNTS; index < rowLength; index++) {
+            if (entries[start + index] != rows.getLong(storedStart + index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private int storeRow(long[] entries, int start) {

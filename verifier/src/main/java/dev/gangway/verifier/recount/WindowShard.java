@@ -1,11 +1,11 @@
 package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.job.Job;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Computes the expected rows of one window stage for a share of its keys, and checks the received ones.
@@ -19,29 +19,32 @@ final class WindowShard {
     static final int COPY_EFFECTIVE_TIME = 2;
     static final int COPY_LENGTH = 3;
 
-    /** The non-zero counts of one size, and the keys to decrement at each window end. */
-    private record SizeCounts(long sizeMs, Long2IntOpenHashMap counts, TimeQueue removals) {}
+    /** The keys to decrement at each window end, and the position of the count in a row. */
+    private record Size(long sizeMs, int rowIndex, TimeQueue removals) {}
 
     /** Pairs of key and event time, at the first window end that can count them. */
     private final TimeQueue additions = new TimeQueue();
 
-    private final LongOpenHashSet triggeredKeys = new LongOpenHashSet();
-    private final SizeCounts[] sizes;
-    private final SizeCounts largestSize;
+    /** Largest first. */
+    private final Size[] sizes;
+
+    private final CountTable counts;
     private final Job.Window window;
     private final KeyOrderChecker orderChecker;
     private final RowMatcher matcher;
     private final long[] expectedRow;
     private long lastWindowEnd;
 
+    @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
+    private long prefetchedBits;
+
     WindowShard(Job.Window window, int maxKeyCount, Violations violations) {
         this.window = window;
-        sizes = window.sizesMs().stream()
-                .map(sizeMs -> new SizeCounts(sizeMs, new Long2IntOpenHashMap(), new TimeQueue()))
-                .toArray(SizeCounts[]::new);
-        largestSize = Stream.of(sizes)
-                .max(Comparator.comparingLong(SizeCounts::sizeMs))
-                .orElseThrow();
+        sizes = IntStream.range(0, window.sizesMs().size())
+                .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
+                .sorted(Comparator.comparingLong(Size::sizeMs).reversed())
+                .toArray(Size[]::new);
+        counts = new CountTable(sizes.length);
         expectedRow = new long[RowMatcher.COUNTS + sizes.length];
         expectedRow[RowMatcher.LOCATION] = Locations.NONE;
         orderChecker = new KeyOrderChecker(window.outputTopic(), maxKeyCount, violations);
@@ -66,8 +69,7 @@ final class WindowShard {
 
     /** Returns the next window end that may have a row, or {@link TimeQueue#EMPTY}. */
     long peekWindowEnd() {
-        boolean hasOpenWindows =
-                window.emitsEveryWindow() && !largestSize.counts().isEmpty();
+        boolean hasOpenWindows = window.emitsEveryWindow() && !counts.isEmpty();
         return hasOpenWindows ? lastWindowEnd + window.slideMs() : additions.peekTimeMs();
     }
 
@@ -75,51 +77,69 @@ final class WindowShard {
     void computeRowsThrough(long horizonMs) {
         for (long windowEnd = peekWindowEnd(); windowEnd <= horizonMs; windowEnd = peekWindowEnd()) {
             lastWindowEnd = windowEnd;
-            for (SizeCounts size : sizes) {
-                removeExpiredCopies(size, windowEnd);
+            matcher.matchReceivedThrough(windowEnd);
+            for (int sizeIndex = sizes.length - 1; sizeIndex >= 0; sizeIndex--) {
+                removeExpiredCopies(sizeIndex, windowEnd);
             }
-            triggeredKeys.clear();
-            if (additions.peekTimeMs() == windowEnd) {
-                addCopies(additions.removeEarliestList(), windowEnd);
+            LongSet triggeredKeys = additions.peekTimeMs() == windowEnd
+                    ? addCopies(additions.removeEarliestList(), windowEnd)
+                    : LongSet.of();
+            if (window.emitsEveryWindow()) {
+                counts.forEachKey(this::expectRow);
+            } else {
+                triggeredKeys.forEach(this::expectRow);
             }
-            (window.emitsEveryWindow() ? largestSize.counts().keySet() : triggeredKeys).forEach(this::expectRow);
         }
+        matcher.matchReceivedThrough(horizonMs);
     }
 
-    private static void removeExpiredCopies(SizeCounts size, long windowEnd) {
-        while (size.removals().peekTimeMs() <= windowEnd) {
-            LongArrayList keys = size.removals().removeEarliestList();
+    private void removeExpiredCopies(int sizeIndex, long windowEnd) {
+        TimeQueue removals = sizes[sizeIndex].removals();
+        while (removals.peekTimeMs() <= windowEnd) {
+            LongArrayList keys = removals.removeEarliestList();
+            prefetchCounts(keys, 1);
             for (int index = 0; index < keys.size(); index++) {
-                if (size.counts().addTo(keys.getLong(index), -1) == 1) {
-                    size.counts().remove(keys.getLong(index));
-                }
+                counts.addToCount(keys.getLong(index), sizeIndex, -1);
             }
         }
     }
 
-    private void addCopies(LongArrayList copies, long windowEnd) {
+    /** Returns the keys of the copies that the largest size counts. */
+    private LongSet addCopies(LongArrayList copies, long windowEnd) {
+        prefetchCounts(copies, 2);
+        LongSet triggeredKeys = new LongOpenHashSet(copies.size() / 2);
         for (int index = 0; index < copies.size(); index += 2) {
             long key = copies.getLong(index);
             long eventTimeMs = copies.getLong(index + 1);
-            for (SizeCounts size : sizes) {
+            for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
+                Size size = sizes[sizeIndex];
                 if (eventTimeMs >= windowEnd - size.sizeMs()) {
-                    size.counts().addTo(key, 1);
+                    counts.addToCount(key, sizeIndex, 1);
                     size.removals()
                             .getOrCreateList(findNextWindowEnd(eventTimeMs + size.sizeMs()))
                             .add(key);
                 }
             }
-            if (eventTimeMs >= windowEnd - largestSize.sizeMs()) {
+            if (eventTimeMs >= windowEnd - sizes[0].sizeMs()) {
                 triggeredKeys.add(key);
             }
         }
+        return triggeredKeys;
+    }
+
+    private void prefetchCounts(LongArrayList keys, int stride) {
+        long bits = 0;
+        for (int index = 0; index < keys.size(); index += stride) {
+            bits |= counts.prefetchEntry(keys.getLong(index));
+        }
+        prefetchedBits = bits;
     }
 
     private void expectRow(long key) {
         expectedRow[RowMatcher.KEY] = key;
         expectedRow[RowMatcher.TIME] = lastWindowEnd;
-        for (int index = 0; index < sizes.length; index++) {
-            expectedRow[RowMatcher.COUNTS + index] = sizes[index].counts().get(key);
+        for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
+            expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
         }
         matcher.addExpectedRow(expectedRow);
     }

@@ -14,13 +14,13 @@ import org.apache.kafka.common.TopicPartition;
 final class RecountReaders implements AutoCloseable {
     private final List<TopicReader> inputReaders = new ArrayList<>();
     private final List<TopicReader> rowReaders = new ArrayList<>();
-    private final TopicReader exceptionReader;
+    private final List<TopicReader> exceptionReaders = new ArrayList<>();
     private final Parallel parallel;
 
     RecountReaders(Consumers consumers, Job job, Recount recount, Parallel parallel, int readersPerTopic) {
         this.parallel = parallel;
-        exceptionReader = createReader(consumers, recount, job.exceptionsTopic(), 0, 1);
         for (int index = 0; index < readersPerTopic; index++) {
+            exceptionReaders.add(createReader(consumers, recount, job.exceptionsTopic(), index, readersPerTopic));
             inputReaders.add(createReader(consumers, recount, job.source().topic(), index, readersPerTopic));
             for (String topic : job.listRowTopics()) {
                 rowReaders.add(createReader(consumers, recount, topic, index, readersPerTopic));
@@ -36,8 +36,8 @@ final class RecountReaders implements AutoCloseable {
     /** Reads every exception row before these offsets, and allows unique and count rows up to them. */
     void extendOutput(Map<TopicPartition, Long> endOffsets) {
         rowReaders.forEach(reader -> reader.setEndOffsets(endOffsets));
-        exceptionReader.setEndOffsets(endOffsets);
-        exceptionReader.readThrough(Recount.END_MS);
+        exceptionReaders.forEach(reader -> reader.setEndOffsets(endOffsets));
+        parallel.runEach(exceptionReaders, reader -> reader.readThrough(Recount.END_MS));
     }
 
     void extendInput(Map<TopicPartition, Long> endOffsets) {
@@ -66,7 +66,7 @@ final class RecountReaders implements AutoCloseable {
 
     @Override
     public void close() {
-        exceptionReader.close();
+        parallel.runEach(exceptionReaders, TopicReader::close);
         parallel.runEach(inputReaders, TopicReader::close);
         parallel.runEach(rowReaders, TopicReader::close);
     }

@@ -70,8 +70,8 @@ class VerificationTest {
     private RecountResult runRecount(ReferenceJob reference, List<ReferenceJob.Published> log, LongSupplier clockMs)
             throws IOException {
         options.threadCount = 3;
-        try (var verification = new Verification(
-                limits -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
+        try (var verification =
+                new Verification(limits -> new MemoryConsumer(log, clockMs), reference.getJob(), options)) {
             return verification.runRecount();
         }
     }
