@@ -8,7 +8,9 @@ import dev.gangway.protocol.log.LogResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -24,13 +26,20 @@ public final class EpochAppender {
     private final int memberIndex;
     private final long maxUnacknowledgedBytes;
     private final Runnable progressListener;
+    private final Consumer<String> dataLossListener;
     private final Map<Integer, ShardWriter> writersByShardId = new TreeMap<>();
     private final Map<Long, Integer> unacknowledgedCountsByEpoch = new HashMap<>();
     private long unacknowledgedBytes;
 
-    /** {@code progressListener} runs after each acknowledgement. */
+    /** {@code progressListener} runs after each acknowledgement; {@code dataLossListener} receives a reason. */
     public EpochAppender(
-            LogClient log, long attempt, int memberIndex, long maxUnacknowledgedBytes, Runnable progressListener) {
+            LogClient log,
+            long attempt,
+            int memberIndex,
+            long maxUnacknowledgedBytes,
+            Runnable progressListener,
+            Consumer<String> dataLossListener) {
+        this.dataLossListener = dataLossListener;
         this.maxUnacknowledgedBytes = maxUnacknowledgedBytes;
         this.log = log;
         this.attempt = attempt;
@@ -51,7 +60,7 @@ public final class EpochAppender {
 
     /** Sends what remains of {@code epoch}, to which nothing more is written. */
     public void flushEpoch(long epoch) {
-        writersByShardId.values().forEach(writer -> writer.sendRequest(epoch));
+        writersByShardId.values().forEach(writer -> writer.sendRequestsThrough(epoch));
     }
 
     /** Valid after {@link #flushEpoch}. */
@@ -76,7 +85,7 @@ public final class EpochAppender {
 
     private final class ShardWriter {
         final int shardId;
-        final Map<Long, OpenRequest> requestsByEpoch = new TreeMap<>();
+        final NavigableMap<Long, OpenRequest> requestsByEpoch = new TreeMap<>();
         long nextSequence;
         int previousPayloadBytes;
 
@@ -96,15 +105,19 @@ public final class EpochAppender {
             request.topicIds().add(topicId);
             request.partitions().add(partition);
             if (request.payload().readableBytes() >= MAX_REQUEST_BYTES) {
-                sendRequest(epoch);
+                sendRequestsThrough(epoch);
             }
         }
 
-        void sendRequest(long epoch) {
-            OpenRequest request = requestsByEpoch.remove(epoch);
-            if (request == null) {
-                return;
+        /** Older epochs go first, as they may hold earlier batches of the same partitions. */
+        void sendRequestsThrough(long epoch) {
+            while (!requestsByEpoch.isEmpty() && requestsByEpoch.firstKey() <= epoch) {
+                Map.Entry<Long, OpenRequest> oldest = requestsByEpoch.pollFirstEntry();
+                sendRequest(oldest.getKey(), oldest.getValue());
             }
+        }
+
+        private void sendRequest(long epoch, OpenRequest request) {
             int byteCount = request.payload().readableBytes();
             int[] topicIds = request.topicIds().build().toArray();
             int[] partitions = request.partitions().build().toArray();
@@ -125,6 +138,10 @@ public final class EpochAppender {
                             unacknowledgedCountsByEpoch.computeIfPresent(
                                     epoch, (key, count) -> count == 1 ? null : count - 1);
                             progressListener.run();
+                        } else if (response instanceof LogResponse.Failure failure
+                                && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
+                            dataLossListener.accept(
+                                    "shardId=" + shardId + " has lost committed data: " + failure.detail());
                         }
                     });
         }
