@@ -85,7 +85,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
         appender = new EpochAppender(
-                services.log(), deployment.attempt(), memberIndex, budget.computeAppendBytes(), this::schedulePoll);
+                services.log(),
+                deployment.attempt(),
+                memberIndex,
+                budget.computeAppendBytes(),
+                this::schedulePoll,
+                this::failPermanently);
         changelog = new ChangelogFetcher(services.log(), deployment);
         ledger = new EpochLedger(deployment, memberIndex);
         source = new SourceTask(this, budget.computeEpochBytes());
