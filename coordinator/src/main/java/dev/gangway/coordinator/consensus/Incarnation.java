@@ -216,6 +216,16 @@ final class Incarnation implements AutoCloseable {
                 .build());
     }
 
+    /** Replaces the connection to {@code otherPeerId}, on a thread of its own because closing the old one blocks. */
+    void reconnectPeer(String otherPeerId) {
+        Thread thread = new Thread(
+                () -> server.getServerRpc()
+                        .handleException(RaftPeerId.valueOf(otherPeerId), new IOException("link interrupted"), true),
+                "consensus-reconnect");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
     void deleteEarlierIncarnations() throws IOException {
         store.deleteOtherIncarnations(id);
     }

@@ -39,6 +39,8 @@ final class RatisSettings {
     private static void configureTransport(RaftProperties properties, Address address) {
         GrpcConfigKeys.Server.setHost(properties, address.host());
         GrpcConfigKeys.Server.setPort(properties, address.port());
+        // A reconnect waits 3 s for each channel to close, and entries are too small to delay a heartbeat.
+        GrpcConfigKeys.Server.setHeartbeatChannel(properties, false);
         RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
         // The default backs off to 5 s, during which a follower that has returned gets no heartbeat.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,3, 100ms," + (Integer.MAX_VALUE - 3));

@@ -39,6 +39,9 @@ final class RecoveryPolicy {
     /** Applies in every other case, such as an interrupted configuration change. */
     static final long LEADERLESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Ratis does not restart the appender of a joining peer that fails, and then adds that peer without one. */
+    static final long STALLED_JOIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
     sealed interface Decision {
         record Wait(String reason) implements Decision {}
 
@@ -54,6 +57,8 @@ final class RecoveryPolicy {
 
     private final ConsensusConfig config;
     private @Nullable Long leaderlessSinceNs;
+    private @Nullable LogPosition lastJoinPosition;
+    private long lastJoinProgressNs;
 
     /** Creates the policy of one incarnation. */
     RecoveryPolicy(ConsensusConfig config) {
@@ -85,6 +90,7 @@ final class RecoveryPolicy {
             return ledGroup == null ? decideFounding(self, replicas, peers) : new Decision.Join(ledGroup);
         }
         if (ledGroup == null) {
+            lastJoinPosition = null;
             return decideWithoutLeader(replicas, voters, nowNs);
         }
         leaderlessSinceNs = null;
@@ -93,6 +99,16 @@ final class RecoveryPolicy {
                         || ledGroup.generation() > self.group().generation());
         return superseded
                 ? new Decision.Retire("the group of generation=" + ledGroup.generation() + " has a leader")
+                : decideWithLeader(self, nowNs);
+    }
+
+    private Decision decideWithLeader(ReplicaStatus self, long nowNs) {
+        if (!self.position().equals(lastJoinPosition)) {
+            lastJoinPosition = self.position();
+            lastJoinProgressNs = nowNs;
+        }
+        return self.role() == ReplicaStatus.Role.RECOVERING && nowNs - lastJoinProgressNs >= STALLED_JOIN_TIMEOUT_NS
+                ? new Decision.Retire("the leader has stopped sending its log")
                 : new Decision.Wait("copying the log from the leader");
     }
 

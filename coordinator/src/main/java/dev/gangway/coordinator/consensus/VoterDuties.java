@@ -2,9 +2,11 @@ package dev.gangway.coordinator.consensus;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ final class VoterDuties {
 
     private final Incarnation incarnation;
     private final PeerMonitor monitor;
+    private final Set<String> interruptedNodeIds = new HashSet<>();
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
     private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
     private int admissionCount;
@@ -44,6 +47,7 @@ final class VoterDuties {
     }
 
     void performDuties(ReplicaStatus self) throws IOException {
+        reconnectReturnedPeers();
         if (self.role() != ReplicaStatus.Role.LEADER) {
             replaceClosedLeader(self);
         } else if (incarnation.maintainSession() > COMMIT_STALL_TIMEOUT_NS) {
@@ -70,6 +74,17 @@ final class VoterDuties {
         if (self.role() == ReplicaStatus.Role.LEADER && successor.isPresent() && mayStartChange()) {
             LOG.info("Transferring leadership to {}", successor.get().status().findNodeId());
             trackChange(incarnation.transferLeadership(successor.get().status().peerId()));
+        }
+    }
+
+    /** After a partition, Ratis's connection would wait for TCP's next retransmission, up to as long again. */
+    private void reconnectReturnedPeers() {
+        for (PeerObservation peer : monitor.getObservations()) {
+            if (peer.link() != PeerObservation.Link.RESPONDING) {
+                interruptedNodeIds.add(peer.status().findNodeId());
+            } else if (interruptedNodeIds.remove(peer.status().findNodeId())) {
+                incarnation.reconnectPeer(peer.status().peerId());
+            }
         }
     }
 
