@@ -32,3 +32,15 @@ backoff bounds the loop.
 
 A hot key's owner looks like a slow worker, and would look so again wherever it moved. So a slow worker is moved only if most members are idle and no
 other worker is excluded.
+
+**From a closed connection to `Start`.** No timer lies on this path, and a simulation test holds it to one commit and four network hops. One run on
+real processes (9 workers, no input, a 32-core host that other work kept at a load average near 60) gave these times in ms, from the nodes' logs:
+
+| kill | until the plan | until the first worker has `Prepare` | until `Start` | stall between commits |
+|---|---|---|---|---|
+| first, with a spare worker | 23 | 59 | 212 | 471 |
+| second | 2 | 38 | 96 | 183 |
+| third | 4 | 36 | 72 | 110 |
+
+The first restart is probably slow because its code runs for the first time, on the coordinator and on the spare worker. That was not profiled, and the
+run was not repeated on a quiet host. Killing the active coordinator and then a log node in the same run restarted nothing.
