@@ -72,6 +72,8 @@ merchant stage 258 and releasing 13.
   changelog batch to its log without decoding it, or writing a row without the second lookup of its key.
 - Copying short keys as one long instead of calling `System.arraycopy` gained under 1%, and was removed.
 - Prefetching one cache line per probe instead of two gained nothing, and neither did `-XX:UseAVX=2`.
+- The parallel collector, no loop safepoints, no loop unrolling and higher inlining limits gained nothing: over three
+  runs each, their medians were 1,815 to 1,902 ns against 1,744 with the defaults.
 - Each segment's rebuild threshold now varies from 68% to 80%, because equal thresholds make all segments fill in the
   same epochs. The mean cost did not change. The slowest epoch during growth fell from 22 to 18 ms in one run, which is
   within the noise.
