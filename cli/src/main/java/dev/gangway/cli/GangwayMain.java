@@ -1,5 +1,6 @@
 package dev.gangway.cli;
 
+import dev.gangway.cli.chaos.ChaosCommand;
 import dev.gangway.cli.cluster.ClusterCommand;
 import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.ErrorReporter;
@@ -64,6 +65,7 @@ public final class GangwayMain {
         groups.put("job", JobCommand.class);
         groups.put("node", NodeCommand.class);
         groups.put("tls", TlsCommand.class);
+        groups.put("chaos", ChaosCommand.class);
         if (arguments.length > 0 && groups.containsKey(arguments[0])) {
             groups.keySet().removeIf(name -> !name.equals(arguments[0]));
         }

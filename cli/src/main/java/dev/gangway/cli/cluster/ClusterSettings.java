@@ -1,6 +1,8 @@
 package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.command.ByteSize;
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.node.NodeConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ public record ClusterSettings(
         List<String> jvmOptions) {
     public static final ClusterSettings DEFAULTS = createUntuned(4, 150, 3, 3, 17000);
 
+    private static final int MAX_SLOTS_PER_WORKER = 100_000;
+    private static final int MAX_EPOCH_INTERVAL_MS = 10_000;
+
     public static ClusterSettings createUntuned(
             int workerCount,
             int slotsPerWorker,
@@ -42,6 +47,23 @@ public record ClusterSettings(
                 null,
                 null,
                 List.of(jvmOptions));
+    }
+
+    /** Fails with a usage error that names the option. */
+    public void requireValidRanges() {
+        requireRange("--workers", workerCount, ClusterLayout.MAX_WORKERS);
+        requireRange("--slots", slotsPerWorker, MAX_SLOTS_PER_WORKER);
+        requireRange("--log-nodes", logNodeCount, ClusterLayout.MAX_LOG_NODES);
+        requireRange("--coordinators", coordinatorCount, ClusterLayout.MAX_COORDINATORS);
+        requireRange("--base-port", basePort, NodeConfig.MAX_PORT + 1 - ClusterLayout.PORT_COUNT);
+        requireRange("--data-loops", dataLoopCount, ClusterLayout.countPortsPerWorker(this));
+        requireRange("--epoch-interval-ms", epochIntervalMs, MAX_EPOCH_INTERVAL_MS);
+    }
+
+    private static void requireRange(String option, @Nullable Integer value, int maximum) {
+        if (value != null && (value < 1 || value > maximum)) {
+            throw CommandException.createUsageError(option + "=" + value + " must be from 1 to " + maximum);
+        }
     }
 
     /** Log nodes that share a file system must not each count on all of its free space. */

@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
-import dev.gangway.cli.node.NodeConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start}. An omitted option keeps its stored value. */
 final class ClusterSettingsOptions {
-    private static final int MAX_SLOTS_PER_WORKER = 100_000;
-    private static final int MAX_EPOCH_INTERVAL_MS = 10_000;
     private static final long MIN_HEAP_BYTES = 32 * ByteSize.MIB;
 
     @Option(names = "--workers", paramLabel = "N", description = "Worker processes (default: 4).")
@@ -68,13 +65,7 @@ final class ClusterSettingsOptions {
                 logDiskLimit != null ? logDiskLimit : base.logDiskLimit(),
                 epochIntervalMs != null ? epochIntervalMs : base.epochIntervalMs(),
                 requireNonNullElse(jvmOptions, base.jvmOptions()));
-        requireRange("--workers", settings.workerCount(), ClusterLayout.MAX_WORKERS);
-        requireRange("--slots", settings.slotsPerWorker(), MAX_SLOTS_PER_WORKER);
-        requireRange("--log-nodes", settings.logNodeCount(), ClusterLayout.MAX_LOG_NODES);
-        requireRange("--coordinators", settings.coordinatorCount(), ClusterLayout.MAX_COORDINATORS);
-        requireRange("--base-port", settings.basePort(), NodeConfig.MAX_PORT + 1 - ClusterLayout.PORT_COUNT);
-        requireRange("--data-loops", settings.dataLoopCount(), ClusterLayout.countPortsPerWorker(settings));
-        requireRange("--epoch-interval-ms", settings.epochIntervalMs(), MAX_EPOCH_INTERVAL_MS);
+        settings.requireValidRanges();
         requireUsableHeap("--worker-heap", workerHeap);
         requireUsableHeap("--log-heap", logHeap);
         return settings;
@@ -84,12 +75,6 @@ final class ClusterSettingsOptions {
         if (value != null && value != storedValue) {
             throw CommandException.createUsageError(option + "=" + value + " differs from the existing cluster's "
                     + storedValue + "; omit it, or use another --dir");
-        }
-    }
-
-    private static void requireRange(String option, @Nullable Integer value, int maximum) {
-        if (value != null && (value < 1 || value > maximum)) {
-            throw CommandException.createUsageError(option + "=" + value + " must be from 1 to " + maximum);
         }
     }
 

@@ -132,6 +132,15 @@ public final class LocalCluster {
         return startedNodes.get(0).process().pid();
     }
 
+    /** Starts the process of a node that has exited, without waiting for it to listen. */
+    public ProcessHandle spawnNode(String nodeId) throws IOException {
+        return startProcesses(List.of(getNode(nodeId))).get(0).process().toHandle();
+    }
+
+    public Path getDataDirectory(String nodeId) {
+        return directory.getDataDirectory(nodeId);
+    }
+
     /**
      * Kills every node and returns their number. Nodes have no shutdown procedure: all that they have acknowledged is
      * durable. Coordinators go first, so that they record no failure of the other nodes.

@@ -8,7 +8,6 @@ import dev.gangway.protocol.job.JobFileException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,17 +47,8 @@ public final class DemoCommand implements Callable<Integer> {
         ClusterSettings settings =
                 basePort == null ? ClusterLayout.findFreePorts(size::createSettings) : size.createSettings(basePort);
 
-        // The nodes are detached, so on Ctrl-C the JVM must wait for this thread to stop them.
-        CompletableFuture<Void> cleanup = new CompletableFuture<>();
-        Thread commandThread = Thread.currentThread();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            commandThread.interrupt();
-            cleanup.join();
-        }));
-        try (Demo demo = new Demo(size, settings, spec.commandLine().getOut())) {
-            return demo.runDemo(rate, duration);
-        } finally {
-            cleanup.complete(null);
+        try (VerifiedRun run = new VerifiedRun(settings, spec.commandLine().getOut())) {
+            return new Demo(run).runDemo(rate, size.producerCount(), duration);
         }
     }
 }

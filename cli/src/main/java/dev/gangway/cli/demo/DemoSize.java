@@ -26,7 +26,7 @@ record DemoSize(int replicaCount, int producerCount, long rate, List<String> jvm
     ClusterSettings createSettings(int basePort) {
         return ClusterSettings.createUntuned(
                 WORKER_COUNT,
-                Demo.JOB_SLOT_COUNT,
+                VerifiedRun.JOB_SLOT_COUNT,
                 replicaCount,
                 replicaCount,
                 basePort,
