@@ -27,6 +27,7 @@ LOAD_JAVA_OPTIONS = "-Xms2g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
 RECOUNT_NICENESS = 5
+EVENTS_PER_RECOUNT_THREAD = 125_000
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
 
 
@@ -124,7 +125,9 @@ class Benchmark:
 
     def create_verify_arguments(self, tools: Tools, mode: str) -> list[Any]:
         load_report = tools.get_report_path("load")
-        return ["verify", self.job_file, "--mode", mode, "--load-report", load_report, *self.options.verify_options]
+        thread_count = min(max(self.options.rate // EVENTS_PER_RECOUNT_THREAD, 4), 32)
+        arguments = ["verify", self.job_file, "--mode", mode, "--load-report", load_report, "--threads", thread_count]
+        return arguments + self.options.verify_options
 
     def measure_usage(self, tools: Tools, status: dict[str, Any], load_start_s: float) -> Optional[dict[str, Any]]:
         """Measures from the end of the warm-up until just before the first fault or the end of the load."""
