@@ -19,7 +19,7 @@ FAULT_SYNTAX = (
     "coordinator-leader, or node ids separated by commas. After DURATION seconds the nodes restart or resume"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
-SELECTION_LEAD_S = 2
+SELECTION_LEAD_S = 3
 
 
 @dataclass(frozen=True)
@@ -54,7 +54,7 @@ class FaultInjector:
         if not self.wait_until(start_s):
             return
         self.signal_nodes(nodes, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP, f"{fault.action} {label}")
-        if fault.duration_s is None or not self.wait_until(start_s + fault.duration_s):
+        if fault.duration_s is None or not self.wait_until(time.time() + fault.duration_s):
             return
         if fault.action == "pause":
             self.signal_nodes(nodes, signal.SIGCONT, f"resume {label}")

@@ -58,6 +58,14 @@ final class DelayTimeline {
                 stallMs = Math.max(stallMs, interval.stallMs);
             }
         }
+        // A stall that outlasts the next fault, such as the resumption after a pause, belongs to both.
+        for (Map.Entry<Long, Interval> entry :
+                intervals.tailMap(nextFaultMs / INTERVAL_MS).entrySet()) {
+            long stallStartMs = (entry.getKey() + 1) * INTERVAL_MS - entry.getValue().stallMs;
+            if (stallStartMs < nextFaultMs && stallStartMs <= caughtUpMs + CATCH_UP_GAP_MS) {
+                stallMs = Math.max(stallMs, entry.getValue().stallMs);
+            }
+        }
         return new LatencyReport.Recovery(fault.timeMs(), fault.label(), stallMs, caughtUpMs - fault.timeMs());
     }
 

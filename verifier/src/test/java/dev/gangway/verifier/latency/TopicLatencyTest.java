@@ -32,6 +32,16 @@ class TopicLatencyTest {
     }
 
     @Test
+    void stallBelongsToPauseAndToResumption() {
+        deliverRows(10_000, 20_000, 80);
+        deliverRows(23_100, 23_200, 3180);
+
+        assertThat(timeline.measureRecoveries(List.of(new Fault(20_000, "pause"), new Fault(23_000, "resume"))))
+                .extracting(LatencyReport.Recovery::stallMs)
+                .containsExactly(3110L, 3110L);
+    }
+
+    @Test
     void idlePartitionIsNotStalled() {
         deliverRows(10_000, 12_000, 80);
         deliverRows(60_000, 61_000, 80);
