@@ -48,7 +48,7 @@ class GangwayMainTest {
             cluster stop --dir DIR                          | 1 | holds no cluster
             cluster start --dir DIR --workers 0             | 2 | --workers=0 must be from 1 to
             cluster start --dir DIR --base-port 65000       | 2 | --base-port=65000
-            cluster start --dir DIR --worker-heap 512       | 2 | must be at least 32MiB
+            cluster start --dir DIR --worker-heap 512       | 2 | must be at least 96MiB
             topic create --dir DIR name                     | 2 | --partitions
             topic alter --dir DIR name --retention soon     | 2 | --retention
             node abandon --dir DIR log-0                    | 2 | --accept-data-loss

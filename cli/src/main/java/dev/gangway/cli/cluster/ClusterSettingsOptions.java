@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code cluster start}. An omitted option keeps its stored value. */
 final class ClusterSettingsOptions {
-    private static final long MIN_HEAP_BYTES = 32 * ByteSize.MIB;
+    private static final long MIN_HEAP_BYTES = 96 * ByteSize.MIB;
 
     @Option(names = "--workers", paramLabel = "N", description = "Worker processes (default: 4).")
     private @Nullable Integer workerCount;

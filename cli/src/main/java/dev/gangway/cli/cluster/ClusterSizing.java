@@ -21,7 +21,6 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     /** Compressed references, on which the class data archive depends, end at 32 GiB. */
     private static final long MAX_WORKER_HEAP_BYTES = 30 * GIB;
 
-    private static final long MAX_YOUNG_GENERATION_BYTES = 64 * MIB;
     private static final long MIN_DIRECT_MEMORY_BYTES = 512 * MIB;
     /** Below this heap size, huge pages waste more memory than they save in address translation. */
     private static final long MIN_HUGE_PAGE_HEAP_BYTES = 256 * MIB;
@@ -55,7 +54,6 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
         List<String> options = new ArrayList<>(List.of(
                 "-Xms" + heapBytes / MIB + "m",
                 "-Xmx" + heapBytes / MIB + "m",
-                "-Xmn" + Math.min(heapBytes / 8, MAX_YOUNG_GENERATION_BYTES) / MIB + "m",
                 "-XX:MaxDirectMemorySize=" + Math.max(heapBytes, MIN_DIRECT_MEMORY_BYTES) / MIB + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(processorCount, host.coreCount())));
         if (heapBytes < MIN_HUGE_PAGE_HEAP_BYTES) {

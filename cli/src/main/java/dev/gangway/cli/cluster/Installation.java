@@ -1,6 +1,7 @@
 package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +31,13 @@ public final class Installation {
     }
 
     /** The JVM options with which {@code bin/gangway node run} would start. */
-    static List<String> listNodeJvmOptions() {
+    static List<String> listNodeJvmOptions(NodeRole role) {
         Path configDirectory = getHomeDirectory().resolve("conf");
         List<String> options = new ArrayList<>(
                 List.of("@" + configDirectory.resolve("common.jvm"), "@" + configDirectory.resolve("node.jvm")));
+        if (role == NodeRole.WORKER) {
+            options.add("@" + configDirectory.resolve("worker.jvm"));
+        }
         String archiveFile = System.getProperty(ARCHIVE_PROPERTY);
         if (archiveFile != null) {
             options.add("-XX:SharedArchiveFile=" + archiveFile);

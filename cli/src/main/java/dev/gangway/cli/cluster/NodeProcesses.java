@@ -78,7 +78,7 @@ final class NodeProcesses {
 
         List<String> command = new ArrayList<>(
                 List.of("setsid", Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
-        command.addAll(Installation.listNodeJvmOptions());
+        command.addAll(Installation.listNodeJvmOptions(config.role()));
         command.addAll(jvmOptions);
         command.addAll(List.of(NodeMain.class.getName(), configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
