@@ -110,7 +110,8 @@ final class LiveWatermark implements PartitionWatermark {
             case OUTAGE -> observeOutage(event.sinceMs(), event.timeMs());
             case PRODUCER_CLOSED -> {
                 advanceClock(event.timeMs());
-                producers.removeIf(producer -> producer.getProducerId() == event.producerId());
+                producers.removeIf(producer -> producer.getProducerId() == event.producerId()
+                        && !producer.observeClose(clockMs, lastOutageMs));
             }
         }
     }

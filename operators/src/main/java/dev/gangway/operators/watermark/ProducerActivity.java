@@ -13,7 +13,8 @@ import dev.gangway.protocol.job.Watermarks;
  * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for.
  *
  * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
- * producer_timeout}, until it has caught up.
+ * producer_timeout}, until it has caught up. A client also closes its connection when a request times out, so a close
+ * ends the protection only if no batch follows within {@code producer_timeout}.
  */
 final class ProducerActivity {
     private static final long REGULAR_GAP_MS = 50;
@@ -45,6 +46,8 @@ final class ProducerActivity {
 
     /** The append time of the last batch after which the producer was active. */
     private long lastActiveMs = Watermarks.MIN;
+    /** When the producer closed its connection, or {@link Watermarks#MIN} if it has not since its last batch. */
+    private long closeTimeMs = Watermarks.MIN;
 
     private long creditMs;
     private long longGapCount;
@@ -68,6 +71,7 @@ final class ProducerActivity {
         newestTimeMs = clockMs - input.readZigzag();
         lastProgressMs = clockMs - input.readZigzag();
         lastActiveMs = clockMs - input.readZigzag();
+        closeTimeMs = clockMs - input.readZigzag();
         creditMs = input.readVarint();
         longGapCount = input.readVarint();
         outageProtected = input.readByte() != 0;
@@ -80,6 +84,7 @@ final class ProducerActivity {
         output.writeZigzag(clockMs - newestTimeMs);
         output.writeZigzag(clockMs - lastProgressMs);
         output.writeZigzag(clockMs - lastActiveMs);
+        output.writeZigzag(clockMs - closeTimeMs);
         output.writeVarint(creditMs);
         output.writeVarint(longGapCount);
         output.writeByte(outageProtected ? 1 : 0);
@@ -129,9 +134,17 @@ final class ProducerActivity {
                 || (isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs));
     }
 
+    /** Returns whether the producer is protected, and so may still return. Otherwise the caller forgets it. */
+    boolean observeClose(long clockMs, long lastOutageMs) {
+        boolean mayReturn = isProtected(clockMs, lastOutageMs);
+        closeTimeMs = clockMs;
+        return mayReturn;
+    }
+
     void observeBatch(BatchSummary batch, long lastOutageMs) {
         long appendTimeMs = batch.appendTimeMs;
         outageProtected = isProtected(appendTimeMs, lastOutageMs);
+        closeTimeMs = Watermarks.MIN;
         updateCredit(batch, appendTimeMs - lastAppendMs);
         lastAppendMs = appendTimeMs;
         if (batch.newestTimeMs > newestTimeMs) {
@@ -165,7 +178,9 @@ final class ProducerActivity {
     }
 
     private boolean isProtected(long clockMs, long lastOutageMs) {
-        return outageProtected && clockMs - Math.max(lastProgressMs, lastOutageMs) <= source.failoverTimeoutMs();
+        return outageProtected
+                && clockMs - Math.max(lastProgressMs, lastOutageMs) <= source.failoverTimeoutMs()
+                && (closeTimeMs == Watermarks.MIN || isWithinTimeout(closeTimeMs, clockMs));
     }
 
     private boolean isWithinTimeout(long timeMs, long clockMs) {

@@ -45,6 +45,11 @@ class LiveWatermarkTest {
         }
     }
 
+    private void closeConnection() {
+        nowMs++;
+        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs, nowMs, producerId));
+    }
+
     private void drainBacklog(long gapMs) {
         while (newestMs < nowMs) {
             advanceTime(gapMs);
@@ -112,9 +117,32 @@ class LiveWatermarkTest {
     @Test
     void closedProducerHoldsNothing() {
         produceSteadily(1000, 10, true);
+        closeConnection();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void producerThatReconnectsAfterAnOutageKeepsItsProtection() {
+        produceSteadily(1000, 10, true);
+        reportOutage(15_000);
+        closeConnection();
+        advanceTime(200);
+        appendEvent(newestMs + 10, false);
+        advanceTime(10_000);
+        assertHeld();
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
+    void producerThatClosesAfterAnOutageHoldsOnlyForProducerTimeout() {
+        produceSteadily(1000, 10, true);
         reportOutage(1000);
-        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs + 1, nowMs + 1, producerId));
-        advanceTime(300);
+        closeConnection();
+        advanceTime(2000);
+        assertHeld();
+        advanceTime(1);
         assertFollowsClock();
     }
 
