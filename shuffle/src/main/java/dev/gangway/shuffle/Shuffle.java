@@ -116,10 +116,6 @@ public final class Shuffle {
         Arrays.stream(outbound).flatMap(Arrays::stream).forEach(OutboundHop::close);
     }
 
-    boolean usesConnection(Connection connection) {
-        return links.findPeer(connection) >= 0;
-    }
-
     void handleClose(Connection connection) {
         int peer = links.findPeer(connection);
         if (peer >= 0) {

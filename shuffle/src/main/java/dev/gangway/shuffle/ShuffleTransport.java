@@ -6,10 +6,13 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,10 @@ public final class ShuffleTransport {
     private final Address address;
     private final Map<String, Link> linksByAddress = new HashMap<>();
     private final Map<Long, Shuffle> shufflesByAttempt = new TreeMap<>();
+    private final List<ReplacedLink> replacedLinks = new ArrayList<>();
+
+    /** A stale link stays open until {@code attempts} have ended, since either end may send their frames over it. */
+    private record ReplacedLink(Link link, Set<Long> attempts) {}
 
     public ShuffleTransport(Environment environment, Address address) {
         this.environment = environment;
@@ -49,16 +56,19 @@ public final class ShuffleTransport {
 
     void removeShuffle(long attempt) {
         shufflesByAttempt.remove(attempt);
+        for (ReplacedLink replaced : List.copyOf(replacedLinks)) {
+            if (replaced.attempts().remove(attempt) && replaced.attempts().isEmpty()) {
+                replaced.link().getConnection().close();
+                replacedLinks.remove(replaced);
+            }
+        }
     }
 
     /** Opens a connection for a new attempt, unless one is open and has recently carried frames. */
     void prepareConnection(Address peer) {
         Link link = linksByAddress.get(peer.toString());
-        if (link != null
-                && environment.loop().getNanoTime() - link.lastReceiveNs > STALE_CONNECTION_NS
-                && shufflesByAttempt.values().stream()
-                        .noneMatch(shuffle -> shuffle.usesConnection(link.getConnection()))) {
-            link.getConnection().close();
+        if (link != null && environment.loop().getNanoTime() - link.lastReceiveNs > STALE_CONNECTION_NS) {
+            replacedLinks.add(new ReplacedLink(link, new HashSet<>(shufflesByAttempt.keySet())));
             linksByAddress.remove(peer.toString());
         }
         getOrConnect(peer);
