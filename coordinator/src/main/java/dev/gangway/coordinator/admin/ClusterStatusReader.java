@@ -126,7 +126,7 @@ final class ClusterStatusReader {
                 shard.kind(),
                 shard.leader(),
                 shard.leaderEpoch(),
-                health.isServing(shard),
+                health.isAvailable(shard),
                 shard.replicas(),
                 health.listHealthyReplicas(shard),
                 sizeBytes,

@@ -38,6 +38,14 @@ public final class ShardHealth {
         return findServingReport(shard) != null;
     }
 
+    /** Whether the shard commits. A leader that has lost its majority still reports that it leads. */
+    public boolean isAvailable(ShardInfo shard) {
+        ShardReport report = findServingReport(shard);
+        return report != null
+                && (report.stalledMs() < ShardLeaderSupervisor.STALLED_OPERATION_MS
+                        || listHealthyReplicas(shard).size() >= computeMajority(shard));
+    }
+
     /** Whether the replica is alive and has lost no data. */
     public boolean isHealthy(ShardInfo shard, String nodeId) {
         ShardReport report = findReport(shard, nodeId);

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardLeaderSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);
     private static final long CHECK_INTERVAL_MS = 100;
-    private static final long STALLED_OPERATION_MS = 500;
+    static final long STALLED_OPERATION_MS = 500;
     private static final long STALL_TIMEOUT_MS = 1_000;
     private static final long ELECTION_TIMEOUT_MS = 3_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
