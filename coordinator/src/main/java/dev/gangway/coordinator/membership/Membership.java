@@ -148,6 +148,7 @@ public final class Membership {
             removeSession(previous);
         }
         addSession(session);
+        session.send(new CoordinatorMessage.Heartbeat(clock.getWallClockMs()));
         if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
             graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
         }

@@ -101,6 +101,8 @@ public final class LogService implements CoordinatorSession.Listener {
             applyAssignment(assignment);
         } else if (message instanceof CoordinatorMessage.Reply reply) {
             coordinatorRequests.complete(reply);
+        } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
+            services.clock().setCoordinatorTime(heartbeat.wallClockMs());
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A ping bounds a peer's clock to an interval as wide as the round trip. If this node's clock lies in the interval,
  * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the lower bound,
  * which is never ahead of its clock. If an even number of nodes answers, or no peer does, the previous median, carried
- * forward on the monotonic clock, votes too.
+ * forward on the monotonic clock, votes too. Before the first median, the coordinator's clock takes its place.
  */
 final class MedianClock {
     private static final long NS_PER_MS = 1_000_000;
@@ -23,6 +23,7 @@ final class MedianClock {
     private final EventLoop loop;
     private final Map<String, Sample> sampleByPeer = new TreeMap<>();
     private @Nullable Sample previousMedian;
+    private @Nullable Sample coordinatorSample;
     private boolean alone;
 
     /** A clock that showed at least {@code timeMs}, and at most the uncertainty more, at {@code receivedNs}. */
@@ -41,6 +42,10 @@ final class MedianClock {
 
     void setNodeCount(int nodeCount) {
         alone = nodeCount <= 1;
+    }
+
+    void setCoordinatorTime(long timeMs) {
+        coordinatorSample = new Sample(timeMs, loop.getNanoTime(), 0);
     }
 
     /** Keeps the sample with the shorter round trip, unless it is old. */
@@ -88,10 +93,11 @@ final class MedianClock {
         for (Sample sample : sampleByPeer.values()) {
             votes[voteCount++] = sample.getVote(nowNs, localMs);
         }
+        Sample tieBreaker = previousMedian != null ? previousMedian : coordinatorSample;
         if (previousMedian != null && voteCount == 1) {
             return previousMedian.getVote(nowNs, localMs);
-        } else if (previousMedian != null && voteCount % 2 == 0) {
-            votes[voteCount++] = previousMedian.getVote(nowNs, localMs);
+        } else if (tieBreaker != null && voteCount % 2 == 0) {
+            votes[voteCount++] = tieBreaker.getVote(nowNs, localMs);
         }
         Arrays.sort(votes, 0, voteCount);
         return votes[(voteCount - 1) / 2];

@@ -29,7 +29,7 @@ public sealed interface CoordinatorMessage {
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
 
-    /** Keeps an otherwise silent session open. */
+    /** Begins a session, and keeps an otherwise silent one open. */
     record Heartbeat(long wallClockMs) implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
