@@ -85,10 +85,12 @@ final class ProcessDisk implements Disk {
                 device.checkOperation(path, position + bytes.length - file.getSize());
             } catch (IOException error) {
                 long writtenBytes = Math.min(random.nextInt(bytes.length + 1), device.getFreeBytes());
-                file.write(Math.toIntExact(position), Arrays.copyOf(bytes, (int) writtenBytes));
+                fileSystem.changeFile(
+                        file,
+                        changed -> changed.write(Math.toIntExact(position), Arrays.copyOf(bytes, (int) writtenBytes)));
                 throw error;
             }
-            file.write(Math.toIntExact(position), bytes);
+            fileSystem.changeFile(file, changed -> changed.write(Math.toIntExact(position), bytes));
         });
     }
 
@@ -101,7 +103,11 @@ final class ProcessDisk implements Disk {
     @Override
     public void truncate(String path, long size, Callback callback) {
         submitDurableMutation(
-                path, 0, callback, fileSystem -> fileSystem.getFile(path).truncate(Math.toIntExact(size)));
+                path,
+                0,
+                callback,
+                fileSystem ->
+                        fileSystem.changeFile(fileSystem.getFile(path), file -> file.truncate(Math.toIntExact(size))));
     }
 
     @Override

@@ -135,7 +135,7 @@ public final class SimulatedDisk {
         return latency.sampleNs(random) * (durable ? DURABLE_LATENCY_FACTOR : 1);
     }
 
-    boolean isHung() {
+    public boolean isHung() {
         return hung;
     }
 

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 final class SimulatedFileSystem {
     private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
     private final NavigableSet<String> directories = new TreeSet<>();
+    private long usedBytes;
 
     static String getParent(String path) {
         return path.substring(0, Math.max(0, path.lastIndexOf('/')));
@@ -61,25 +63,35 @@ final class SimulatedFileSystem {
 
     void putFile(String path, SimulatedFile file) {
         createParents(path);
-        files.put(path, file);
+        SimulatedFile replaced = files.put(path, file);
+        usedBytes += file.getSize() - (replaced == null ? 0 : replaced.getSize());
     }
 
     void delete(String path) {
         String prefix = path + "/";
         files.keySet().removeIf(other -> other.equals(path) || other.startsWith(prefix));
         directories.removeIf(other -> other.equals(path) || other.startsWith(prefix));
+        recountUsedBytes();
     }
 
     long getUsedBytes() {
-        long usedBytes = 0;
-        for (SimulatedFile file : files.values()) {
-            usedBytes += file.getSize();
-        }
         return usedBytes;
+    }
+
+    /** Applies a change that may alter the size of {@code file}. */
+    void changeFile(SimulatedFile file, Consumer<SimulatedFile> change) {
+        usedBytes -= file.getSize();
+        change.accept(file);
+        usedBytes += file.getSize();
+    }
+
+    private void recountUsedBytes() {
+        usedBytes = files.values().stream().mapToLong(SimulatedFile::getSize).sum();
     }
 
     void losePageCache(RandomGenerator random) {
         files.values().removeIf(file -> !file.losePageCache(random));
+        recountUsedBytes();
     }
 
     /** The copy holds the visible content, all of it durable. */
@@ -87,6 +99,7 @@ final class SimulatedFileSystem {
         SimulatedFileSystem copy = new SimulatedFileSystem();
         copy.directories.addAll(directories);
         files.forEach((path, file) -> copy.files.put(path, SimulatedFile.createDurable(file.read(0, file.getSize()))));
+        copy.usedBytes = usedBytes;
         return copy;
     }
 

@@ -142,7 +142,7 @@ public final class SimulatedNetwork {
         return binding != null ? binding.owner().getProcess().getHost() : hostsByName.get(address.host());
     }
 
-    boolean canReach(SimulatedHost source, SimulatedHost destination) {
+    public boolean canReach(SimulatedHost source, SimulatedHost destination) {
         return destination.isPoweredOn() && (cutLinks.isEmpty() || !cutLinks.contains(new Link(source, destination)));
     }
 
