@@ -43,7 +43,7 @@ public final class AdminHttpServer implements AutoCloseable {
     /** {@code recovery} is the coordinator's {@link RatisMetadataLog}. */
     public AdminHttpServer(AdminHttpConfig config, AdminService service, RecoveryControl recovery) {
         this.config = config;
-        ClusterViewReader viewReader = new ClusterViewReader(config.nodeId(), service, recovery, thread);
+        ClusterViewReader viewReader = new ClusterViewReader(config, service, recovery, thread);
         api = new AdminApi(service, recovery, viewReader);
         dashboard = new Dashboard(config, viewReader);
         metricsPage = new MetricsPage(viewReader);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterViewReader {
     private static final long TIMEOUT_MS = 1500;
 
-    private final String nodeId;
+    private final AdminHttpConfig config;
     private final AdminService service;
     private final RecoveryControl recovery;
     private final Executor httpThread;
@@ -24,8 +24,8 @@ final class ClusterViewReader {
     /** Unless the coordinator leads, {@code cluster} is null and {@code jobs} is empty. */
     record View(CoordinatorStatus coordinator, @Nullable ClusterStatus cluster, List<JobStatus> jobs) {}
 
-    ClusterViewReader(String nodeId, AdminService service, RecoveryControl recovery, Executor httpThread) {
-        this.nodeId = nodeId;
+    ClusterViewReader(AdminHttpConfig config, AdminService service, RecoveryControl recovery, Executor httpThread) {
+        this.config = config;
         this.service = service;
         this.recovery = recovery;
         this.httpThread = httpThread;
@@ -36,7 +36,7 @@ final class ClusterViewReader {
         return service.getClusterStatus()
                 .thenCombine(
                         service.listJobs(),
-                        (cluster, jobs) -> new View(new CoordinatorStatus(nodeId, true, nodeId, null), cluster, jobs))
+                        (cluster, jobs) -> new View(createStatus(true, config.nodeId()), cluster, jobs))
                 .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .handleAsync((view, failure) -> failure == null ? view : createFollowerView(failure), httpThread);
     }
@@ -45,6 +45,15 @@ final class ClusterViewReader {
         String leaderId = Responses.unwrapFailure(failure) instanceof AdminException refusal
                 ? refusal.getError().leaderId()
                 : null;
-        return new View(new CoordinatorStatus(nodeId, false, leaderId, recovery.getRecoveryStatus()), null, List.of());
+        return new View(createStatus(false, leaderId), null, List.of());
+    }
+
+    private CoordinatorStatus createStatus(boolean leader, @Nullable String leaderId) {
+        return new CoordinatorStatus(
+                config.nodeId(),
+                leader,
+                leaderId,
+                leaderId == null ? null : config.httpAddresses().get(leaderId),
+                leader ? null : recovery.getRecoveryStatus());
     }
 }

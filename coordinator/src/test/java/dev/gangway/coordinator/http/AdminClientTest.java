@@ -137,7 +137,8 @@ class AdminClientTest {
         follower.recoveryStatus = "waiting for coordinator-2";
         AdminClient followerClient = new AdminClient(List.of(follower.address), Duration.ofMillis(500), null);
         assertThat(followerClient.getCoordinatorStatuses())
-                .containsExactly(new CoordinatorStatus("coordinator-1", false, null, "waiting for coordinator-2"));
+                .containsExactly(
+                        new CoordinatorStatus("coordinator-1", false, null, null, "waiting for coordinator-2"));
 
         assertThatThrownBy(followerClient::listJobs)
                 .hasMessageContaining("coordinator-1 is recovering: waiting for coordinator-2");

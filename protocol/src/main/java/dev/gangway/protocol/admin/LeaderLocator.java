@@ -29,7 +29,10 @@ final class LeaderLocator {
         this.addresses = List.copyOf(addresses);
     }
 
-    /** Returns the first coordinator that claims to lead, or throws {@code UNAVAILABLE} with every one's answer. */
+    /**
+     * Returns the first coordinator that claims to lead, or throws {@code UNAVAILABLE} with every one's answer. It also
+     * probes a leader that a follower names, so the address of any one coordinator is enough.
+     */
     Address findLeader(long timeoutMs) throws InterruptedException {
         long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
         BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
@@ -42,6 +45,10 @@ final class LeaderLocator {
         while ((probe = probes.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) != null) {
             if (probe.status() != null && probe.status().leader()) {
                 return probe.address();
+            }
+            Address namedLeader = probe.status() == null ? null : probe.status().leaderAddress();
+            if (namedLeader != null && descriptions.putIfAbsent(namedLeader.toString(), "no response") == null) {
+                startProbe(namedLeader, 0, probes);
             }
             descriptions.put(probe.address().toString(), probe.description());
             startProbe(probe.address(), PROBE_INTERVAL_MS, probes);
