@@ -48,9 +48,7 @@ final class RatisSettings {
 
     private static void configureElections(RaftProperties properties) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(300));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(450));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(100));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(300));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(600));
         // A follower that was itself delayed by this much waits for another election timeout.
         RaftServerConfigKeys.setSleepDeviationThreshold(properties, toDuration(100));
         // With the default of 10 s, a deposed leader that has the only complete log blocks every election that long.

@@ -40,7 +40,7 @@ final class RecoveryPolicy {
     static final long LEADERLESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
     /** Ratis does not restart the appender of a joining peer that fails, and then adds that peer without one. */
-    static final long STALLED_JOIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+    static final long STALLED_JOIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
     sealed interface Decision {
         record Wait(String reason) implements Decision {}

@@ -25,7 +25,7 @@ final class VoterDuties {
     private static final Logger LOG = LoggerFactory.getLogger(VoterDuties.class);
 
     /** A leader with a hung disk still sends heartbeats, so no follower replaces it. */
-    private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_HEALTHY_LAG_ENTRIES = 1000;

@@ -1,0 +1,58 @@
+# Commit latency and failover of the metadata log
+
+Every output row waits for one Raft commit, and no job commits while there is no leader. The figures are from three JVMs on one
+shared 32-core VM, with commands of 2,000 bytes and a throwaway driver. "Busy" means a load average of 60 to 97 from other work,
+with disk stalls of over a second.
+
+## Commit latency
+
+| host | commands/s | P50 | P99 |
+|---|---|---|---|
+| load average 8 to 13; one `fdatasync` alone had P50 1.4 ms, P99 7 ms | 100 | 4.8 to 9.8 ms | 10 to 31 ms |
+| busy | 40 | 21 and 301 ms | 0.2 and 1.4 s |
+
+The first row is the range of six periods of 15 s in the JVMs' first minute, two of them with C1 only. The floor is one sync and
+one round trip. A coordinator should not share a disk with a saturated log.
+
+Commit index entries are off, which saves one sync for each commit, and so is the appender's 1 ms minimum wait. Both were decided
+from the source; their separate gains were not measured. So was turning off the composing of appends, which would acknowledge a
+resent, longer batch without storing it.
+
+CPU is the weak point. At 100 commands/s a follower used 33 to 58% of a core and the leader 61 to 68%, after half a minute.
+A commit wakes about 12 threads on a follower and 30 on the leader, and a wake-up cost about 100 µs on this VM. At 1 command/s each
+used 10%, with JIT compilation still under way. A Ratis transport on the runtime's own connections would save the gRPC half of
+the wake-ups; it was not built.
+
+## Failover
+
+Longest gap between commits, eight faults each:
+
+| election timeout | host | SIGKILL of the leader | SIGSTOP of the leader |
+|---|---|---|---|
+| 300 to 450 ms | quiet | 225 to 476 ms | 443 to 780 ms |
+| 300 to 600 ms (chosen) | busy | 307 to 543 ms, and once 2,195 ms | 444 to 1,203 ms |
+
+A Ratis follower sleeps for whole timeouts, so it notices silence after one to two of them. A closed connection is therefore
+detected separately, by a status poll every 100 ms, and the follower with the most complete log starts an election at once. The
+SIGSTOP column shows what the timeout alone gives.
+
+The upper bound is also the longest wait for a vote, which includes a sync. With 450 ms, and 100 to 300 ms for the first
+election, five coordinators on the busy host took 9 s and 11 terms to get a leader, so both were widened.
+
+A leader with a hung disk keeps sending heartbeats, so it hands over when its proposals stall. With a limit of 1 s, stalls of the
+busy host's shared disk came with four changes of leader in 40 s, which could not help. The limit is now 3 s. A hung disk has not been
+tested on real processes.
+
+After a SIGSTOP of 100 s, longer than Ratis's default close threshold, the former leader caught up from a snapshot and took part in
+a failover of 207 ms three seconds later.
+
+## Partitions
+
+With network namespaces, a replica cut off for 15 and 30 s caught up 12 and 24 s after the link returned: Ratis keeps its connection,
+and TCP had backed off. The connection is now replaced when the status poll succeeds again, which gives 1 to 4 s. Most of that is
+Ratis waiting 3 s for the old channel to close.
+
+## A wrong guess
+
+One network thread for each gRPC role, to save threads, made every close wait 2 s for Netty's quiet period, and the Ratis tests took
+113 s instead of 70 s. The shared default group starts its threads lazily anyway.
