@@ -40,7 +40,7 @@ The upper bound is also the longest wait for a vote, which includes a sync. With
 election, five coordinators on the busy host took 9 s and 11 terms to get a leader, so both were widened.
 
 A leader with a hung disk keeps sending heartbeats, so it hands over when its proposals stall. With a limit of 1 s, stalls of the
-busy host's shared disk came with four changes of leader in 40 s, which could not help. The limit is now 3 s. A hung disk has not been
+busy host's shared disk caused two transfers in one short run, which could not help. The limit is now 3 s. A hung disk has not been
 tested on real processes.
 
 After a SIGSTOP of 100 s, longer than Ratis's default close threshold, the former leader caught up from a snapshot and took part in
