@@ -27,6 +27,7 @@ final class InputClassifier {
     private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
     private final LogDigest digest = new LogDigest();
     private final Job job;
+    private final KeyShare share;
     private final Job.Source source;
     private final long retentionMs;
     private final RecordDecoder decoder;
@@ -38,8 +39,14 @@ final class InputClassifier {
     private final Violations violations;
 
     InputClassifier(
-            Job job, Exchange candidates, ExceptionIndex exceptions, LongSupplier horizonMs, Violations violations) {
+            Job job,
+            KeyShare share,
+            Exchange candidates,
+            ExceptionIndex exceptions,
+            LongSupplier horizonMs,
+            Violations violations) {
         this.job = job;
+        this.share = share;
         this.exceptions = exceptions;
         this.horizonMs = horizonMs;
         this.violations = violations;
@@ -96,7 +103,7 @@ final class InputClassifier {
             reportRecord(
                     Violation.MISSING_EXCEPTION, record, "is " + reason.getText() + " at watermark=" + watermarkMs);
         }
-        if (reason == Reason.ON_TIME || reason == Reason.LATE) {
+        if ((reason == Reason.ON_TIME || reason == Reason.LATE) && isInShare()) {
             long effectiveTimeMs = Math.max(eventTimeMs, watermarkMs);
             long lateStatus = exception == null ? Candidates.STATUS_UNREPORTED_LATE : Candidates.STATUS_REPORTED_LATE;
             long[] entry = outbox.entry;
@@ -152,6 +159,11 @@ final class InputClassifier {
         if (eventId != null && eventId.isPresent() && isIdRequired && !eventId.isSameKey(exception.eventId())) {
             reportRecord(Violation.WRONG_EXCEPTION, record, "is reported with another event_id");
         }
+    }
+
+    private boolean isInShare() {
+        KeyHash key = windowKeys.length > 0 ? windowKeys[0] : eventId;
+        return key == null || share.containsKey(key);
     }
 
     private void sendCandidate(long[] entry) {

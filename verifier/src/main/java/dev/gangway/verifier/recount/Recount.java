@@ -43,18 +43,21 @@ public final class Recount {
 
     private final List<RowMatcher> matchers;
     private final Job job;
+    private final KeyShare share;
     private final Parallel parallel;
     private final Exchanges exchanges;
     private final ExceptionIndex exceptions;
     private long horizonMs = START_MS;
     private long lastSweepMs = START_MS;
 
-    public Recount(Job job, int shardCount, Parallel parallel) {
+    /** {@code job} has only the stages that {@code share} selects. */
+    public Recount(Job job, KeyShare share, int shardCount, Parallel parallel) {
         if (job.source().startFromMs() == Job.Source.LATEST) {
             throw new IllegalArgumentException(
                     "source.start_from=latest requires --start-from with the submission time");
         }
         this.job = job;
+        this.share = share;
         this.parallel = parallel;
         exchanges = Exchanges.createExchanges(job, shardCount);
         exceptions = new ExceptionIndex(job, violations);
@@ -76,8 +79,13 @@ public final class Recount {
      * with each partition in offset order.
      */
     public static RecountResult checkRecords(Job job, List<LogRecord> records) {
+        return checkShare(job, KeyShare.ALL, records);
+    }
+
+    static RecountResult checkShare(Job wholeJob, KeyShare share, List<LogRecord> records) {
+        Job job = share.selectStages(wholeJob);
         try (Parallel callingThread = new Parallel(1)) {
-            Recount recount = new Recount(job, 1, callingThread);
+            Recount recount = new Recount(job, share, 1, callingThread);
             List<String> topics =
                     new ArrayList<>(List.of(job.exceptionsTopic(), job.source().topic()));
             topics.addAll(job.listRowTopics());
@@ -94,13 +102,13 @@ public final class Recount {
         TopicSink sink;
         if (topic.equals(job.source().topic())) {
             var classifier =
-                    new InputClassifier(job, exchanges.candidates(), exceptions, this::getHorizonMs, violations);
+                    new InputClassifier(job, share, exchanges.candidates(), exceptions, this::getHorizonMs, violations);
             classifiers.add(classifier);
             sink = new TopicSink(topic, TopicSink.ANY_OFFSET, classifier::addRecord, violations);
         } else if (topic.equals(job.exceptionsTopic())) {
             sink = new TopicSink(topic, 0, exceptions::addRow, violations);
         } else {
-            sink = new TopicSink(topic, 0, new RowParser(job, topic, exchanges, violations)::addRow, violations);
+            sink = new TopicSink(topic, 0, new RowParser(job, share, topic, exchanges, violations)::addRow, violations);
         }
         sinks.add(sink);
         return sink;

@@ -11,6 +11,7 @@ import java.util.Objects;
 /** Decodes the unique rows or the count rows of one topic, checks their record keys, and passes them to the shards. */
 final class RowParser {
     private final KeyHash recordKey = new KeyHash();
+    private final KeyShare share;
     private final boolean isCountTopic;
     private final boolean isBinaryKey;
     private final RecordDecoder decoder;
@@ -18,7 +19,8 @@ final class RowParser {
     private final Exchange.Outbox outbox;
     private final Violations violations;
 
-    RowParser(Job job, String topic, Exchanges exchanges, Violations violations) {
+    RowParser(Job job, KeyShare share, String topic, Exchanges exchanges, Violations violations) {
+        this.share = share;
         this.violations = violations;
         Job.Source source = job.source();
         Job.Window window = job.findWindow(topic);
@@ -43,6 +45,9 @@ final class RowParser {
         if (value == null || !decoder.decodeValue(value)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);
             return Recount.START_MS;
+        }
+        if (!share.containsKey(key)) {
+            return decoder.getNumber(Decoders.TIME_INDEX);
         }
         if (!hasExpectedRecordKey(record)) {
             violations.addViolation(Violation.WRONG_RECORD_KEY, record.topic(), record::describeLocation);

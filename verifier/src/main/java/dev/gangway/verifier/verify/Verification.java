@@ -43,8 +43,9 @@ final class Verification implements AutoCloseable {
 
     RecountResult runRecount() throws IOException {
         try (Parallel parallel = new Parallel(options.threadCount)) {
-            Recount recount = new Recount(job, SHARDS_PER_THREAD * options.threadCount, parallel);
-            try (var readers = new RecountReaders(consumers, job, recount, parallel, (options.threadCount + 1) / 2)) {
+            Recount recount = new Recount(job, options.share, SHARDS_PER_THREAD * options.threadCount, parallel);
+            int readersPerTopic = job.listRowTopics().size() > 1 ? (options.threadCount + 1) / 2 : options.threadCount;
+            try (var readers = new RecountReaders(consumers, job, recount, parallel, readersPerTopic)) {
                 RecountDriver newDriver = new RecountDriver(job, options, probe, readers, recount);
                 driver = newDriver;
                 return newDriver.runToCompletion() ? recount.finishRecount(readAcknowledged()) : recount.abortRecount();

@@ -109,7 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--mode=latency requires --load-report or --stop-file");
         }
         faultLines.forEach(Fault::parseFault);
-        VerifyReport report = verifyJob(JobReader.readJob(jobFile, startFrom));
+        VerifyReport report = verifyJob(options.share.selectStages(JobReader.readJob(jobFile, startFrom)));
         if (reportFile != null) {
             JsonFiles.writeAtomically(reportFile, report);
         }

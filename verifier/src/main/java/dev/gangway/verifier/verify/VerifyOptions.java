@@ -1,6 +1,7 @@
 package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.job.Durations;
+import dev.gangway.verifier.recount.KeyShare;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,17 @@ final class VerifyOptions {
             names = "--lookahead-mib",
             description = "Input that a recount of a backlog buffers before it decides the oldest part.")
     long lookaheadMib = (Runtime.getRuntime().maxMemory() / 4) >> 20;
+
+    KeyShare share = KeyShare.ALL;
+
+    @Option(
+            names = "--share",
+            paramLabel = "TOPIC:INDEX/COUNT",
+            description =
+                    "Checks only this share of the keys of one output topic, so that several hosts can divide a recount.")
+    void setShare(String text) {
+        share = KeyShare.parseShare(text);
+    }
 
     boolean isFollowingInput() {
         return stopFile != null || !loadReports.isEmpty();

@@ -92,6 +92,23 @@ class RecountTest {
         assertThat(findViolations()).contains(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"unique", "instant", "hopping"})
+    void exactlyOneShareReportsDuplicatedRow(String topic) {
+        // Copies of an id differ in their window key here, so only the unique topic is checked with deduplication.
+        ReferenceJob correct = new ReferenceJob(7, 1, 300, topic.equals("unique"), false);
+        List<LogRecord> changed = correct.listRecords();
+        assertThat(listInexactShares(correct, topic, changed)).isEmpty();
+
+        LogRecord row = changed.stream()
+                .filter(record -> record.topic().equals(topic))
+                .findFirst()
+                .orElseThrow();
+        changed.add(changed.indexOf(row), row);
+
+        assertThat(listInexactShares(correct, topic, changed)).hasSize(1);
+    }
+
     @Test
     void reportsReorderedRows() {
         Predicate<LogRecord> isRowOfCard = record -> record.topic().equals("instant") && record.key()[0] == '1';
@@ -147,6 +164,14 @@ class RecountTest {
         assertThat(damaged.confirmAcknowledged(acknowledged, "input", violations))
                 .isEqualTo(1);
         assertThat(violations.getTotalCount()).isEqualTo(2);
+    }
+
+    private static List<KeyShare> listInexactShares(ReferenceJob correct, String topic, List<LogRecord> records) {
+        return IntStream.range(0, 3)
+                .mapToObj(index -> KeyShare.parseShare(topic + ":" + index + "/3"))
+                .filter(share -> !Recount.checkShare(correct.getJob(), share, renumberOffsets(records))
+                        .isExact())
+                .toList();
     }
 
     private List<Violation> findViolations() {
