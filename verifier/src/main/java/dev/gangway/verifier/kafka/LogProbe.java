@@ -19,9 +19,10 @@ public final class LogProbe implements AutoCloseable {
     /**
      * The end of the input at one moment.
      *
-     * @param maxPromptEventTimeMs the latest event time of a last record that was appended too soon to be late
+     * @param maxEventTimeMs the latest event time of a last record that has not expired. An outage delays records without
+     *     making them late, so their delay does not exclude them
      */
-    public record InputEnd(Map<TopicPartition, Long> endOffsets, long maxAppendTimeMs, long maxPromptEventTimeMs) {}
+    public record InputEnd(Map<TopicPartition, Long> endOffsets, long maxAppendTimeMs, long maxEventTimeMs) {}
 
     /** The smallest and the largest time, over all partitions, that a row topic has reached. */
     public record RowTimes(long minMs, long maxMs) {}
@@ -60,15 +61,15 @@ public final class LogProbe implements AutoCloseable {
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(inputPartitions);
         RecordDecoder decoder = job.createTimeDecoder(job.source().topic());
         long maxAppendTimeMs = Recount.START_MS;
-        long maxPromptEventTimeMs = Recount.START_MS;
+        long maxEventTimeMs = Recount.START_MS;
         for (ConsumerRecord<byte[], byte[]> record : fetchLastRecords(endOffsets)) {
             maxAppendTimeMs = Math.max(maxAppendTimeMs, record.timestamp());
             long eventTimeMs = decodeTimeMs(decoder, record);
-            if (eventTimeMs >= record.timestamp() - job.source().maxOutOfOrdernessMs()) {
-                maxPromptEventTimeMs = Math.max(maxPromptEventTimeMs, Math.min(eventTimeMs, record.timestamp()));
+            if (eventTimeMs >= record.timestamp() - job.findRetentionMs()) {
+                maxEventTimeMs = Math.max(maxEventTimeMs, Math.min(eventTimeMs, record.timestamp()));
             }
         }
-        return new InputEnd(endOffsets, maxAppendTimeMs, maxPromptEventTimeMs);
+        return new InputEnd(endOffsets, maxAppendTimeMs, maxEventTimeMs);
     }
 
     /** Probes the unique topic, or else the first count topic. The job's watermark is at least {@code maxMs}. */

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Decides when a job has processed an input that no longer grows: its rows have reached the last prompt event, and the
+ * Decides when a job has processed an input that no longer grows: its rows have reached the last event, and the
  * output has been quiet since the last producer's timeout. After {@code timeoutMs} without output it stops waiting.
  */
 final class CompletionDetector {
@@ -56,7 +56,7 @@ final class CompletionDetector {
             return System.currentTimeMillis() >= releaseTimeMs + options.quietPeriodMs;
         }
         boolean hasReachedLastEvent =
-                job.listRowTopics().isEmpty() || rowTimeMs >= inputEnd.maxPromptEventTimeMs() - ROW_TIME_TOLERANCE_MS;
+                job.listRowTopics().isEmpty() || rowTimeMs >= inputEnd.maxEventTimeMs() - ROW_TIME_TOLERANCE_MS;
         return hasReachedLastEvent ? isOutputQuiet(releaseTimeMs) : hasTimedOut(releaseTimeMs);
     }
 
