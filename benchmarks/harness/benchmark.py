@@ -28,6 +28,7 @@ LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
 RECOUNT_NICENESS = 5
 EVENTS_PER_RECOUNT_THREAD = 125_000
+EVENTS_PER_PRODUCER = 400_000
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
 
 
@@ -112,7 +113,7 @@ class Benchmark:
             self.start_recount(tools)
         tools.wait_until(ready_file.exists)
         arguments = ["load", "--topic", self.input_topic, "--rate", options.rate, "--duration", f"{options.seconds}s"]
-        arguments += ["--format", options.format]
+        arguments += ["--format", options.format, "--producers", max(options.rate // EVENTS_PER_PRODUCER, 4)]
         arguments += ["--string-ids"] * options.string_ids + ["--string-cards"] * options.string_cards
         tools.start_tool("load", arguments + options.load_options, LOAD_JAVA_OPTIONS)
         match = tools.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", tools.get_output_path("load").read_text()))

@@ -3,6 +3,8 @@
 from typing import Any
 
 GIB = 1 << 30
+LISTED_THREAD_POOL_COUNT = 10
+TIMELINE_INTERVAL_S = 5
 
 
 def format_summary(summary: dict[str, Any]) -> str:
@@ -31,8 +33,13 @@ def format_usage(summary: dict[str, Any]) -> list[str]:
         ]
         lines.append(
             f"host over {usage['seconds']:.0f} s: {usage['host_busy_cores']:.1f} busy cores, "
-            f"{usage['steal_cores']:.1f} steal; disk at the end {summary['disk_bytes'] / GIB:.1f} GiB"
+            f"{usage['steal_cores']:.1f} steal; {usage['disk_written_bytes_per_second'] / 1e6:.0f} MB/s to disk, "
+            f"{summary['disk_bytes'] / GIB:.1f} GiB at the end"
         )
+        lines.append("cores (busiest thread): " + ", ".join(
+            f"{pool['name']} {pool['cores']:.1f} ({pool['busiest_thread_cores']:.2f})"
+            for pool in usage["thread_pools"][:LISTED_THREAD_POOL_COUNT]
+        ))
     return lines
 
 
@@ -49,7 +56,18 @@ def format_latency(summary: dict[str, Any]) -> list[str]:
         f"{fault['label']}: stall {fault['stall_ms']} ms, catch-up {fault['catch_up_ms']} ms"
         for fault in summary["latency"]["faults"]
     ]
+    lines.append(f"highest one-second P99 per {TIMELINE_INTERVAL_S} s: {format_timeline(summary)}")
     return lines + [f"longest GC pause of the latency consumer: {summary['latency']['max_gc_pause_ms']} ms"]
+
+
+def format_timeline(summary: dict[str, Any]) -> str:
+    points = [point for topic in summary["latency"]["topics"] for point in topic["series"]]
+    start_ms = min((point["time_ms"] for point in points), default=0)
+    peaks_ms: dict[int, int] = {}
+    for point in points:
+        index = (point["time_ms"] - start_ms) // (1000 * TIMELINE_INTERVAL_S)
+        peaks_ms[index] = max(peaks_ms.get(index, 0), point["latency"]["p99_ms"])
+    return " ".join(str(peaks_ms.get(index, "-")) for index in range(max(peaks_ms, default=-1) + 1))
 
 
 def format_result(summary: dict[str, Any]) -> str:

@@ -1,8 +1,10 @@
 """CPU, memory and disk use by role, read from /proc."""
 
 import os
+import re
 import time
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Optional
@@ -17,6 +19,8 @@ class ProcessUsage:
     cpu_s: float
     rss_bytes: int
     written_bytes: int
+    thread_cpu_s: dict[tuple[str, str], float]
+    """CPU time by (thread id, thread name)."""
 
 
 @dataclass(frozen=True)
@@ -25,30 +29,46 @@ class Snapshot:
     processes: dict[int, ProcessUsage]
     host_busy_s: float
     steal_s: float
+    disk_written_bytes: int
 
 
 def take_snapshot(roles_by_pid: dict[int, str]) -> Snapshot:
     processes = {pid: usage for pid, role in roles_by_pid.items() if (usage := read_process(pid, role))}
     user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     busy_s = (user + nice + system + irq + softirq) / TICKS_PER_SECOND
-    return Snapshot(time.time(), processes, busy_s, steal / TICKS_PER_SECOND)
+    written_kib = int(re.search(r"^pgpgout (\d+)", Path("/proc/vmstat").read_text(), re.MULTILINE)[1])
+    return Snapshot(time.time(), processes, busy_s, steal / TICKS_PER_SECOND, written_kib * 1024)
+
+
+def read_stat(directory: Path) -> tuple[str, float, int]:
+    """Returns the name, CPU seconds and RSS bytes of the process or thread in directory."""
+    name, _, rest = (directory / "stat").read_text().partition("(")[2].rpartition(")")
+    # proc(5) numbers the fields from 1, and field 3 follows the parenthesized command name.
+    fields = dict(enumerate(rest.split(), start=3))
+    return name, (int(fields[14]) + int(fields[15])) / TICKS_PER_SECOND, int(fields[24]) * PAGE_BYTES
 
 
 def read_process(pid: int, role: str) -> Optional[ProcessUsage]:
+    directory = Path(f"/proc/{pid}")
     try:
-        # proc(5) numbers the fields from 1, and field 3 follows the parenthesized command name.
-        fields = dict(enumerate(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split(), start=3))
-        io_counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+        _, cpu_s, rss_bytes = read_stat(directory)
+        io_counters = dict(line.split(": ") for line in (directory / "io").read_text().splitlines())
+        thread_directories = list((directory / "task").iterdir())
     except (FileNotFoundError, ProcessLookupError):
         return None
-    cpu_s = (int(fields[14]) + int(fields[15])) / TICKS_PER_SECOND
-    return ProcessUsage(role, cpu_s, int(fields[24]) * PAGE_BYTES, int(io_counters["write_bytes"]))
+    thread_cpu_s = {}
+    for thread_directory in thread_directories:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            name, thread_s, _ = read_stat(thread_directory)
+            thread_cpu_s[thread_directory.name, name] = thread_s
+    return ProcessUsage(role, cpu_s, rss_bytes, int(io_counters["write_bytes"]), thread_cpu_s)
 
 
 def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
     """Returns the use between two snapshots, for the processes that are in both."""
     seconds = last.time_s - first.time_s
     totals: dict[str, Counter] = {}
+    thread_cores: dict[str, list[float]] = {}
     for pid in sorted(first.processes.keys() & last.processes.keys()):
         before, after = first.processes[pid], last.processes[pid]
         totals.setdefault(after.role, Counter()).update(
@@ -58,9 +78,17 @@ def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
             rss_bytes=after.rss_bytes,
             written_bytes_per_event=(after.written_bytes - before.written_bytes) / (rate * seconds),
         )
+        for thread, cpu_s in after.thread_cpu_s.items():
+            pool_name = f"{after.role}/{re.sub(r'[-#_ ]+[0-9].*', '', thread[1])}"
+            thread_cores.setdefault(pool_name, []).append((cpu_s - before.thread_cpu_s.get(thread, 0)) / seconds)
     return {
         "seconds": seconds,
         "roles": {role: dict(total) for role, total in totals.items()},
+        "thread_pools": [
+            {"name": name, "cores": sum(cores), "busiest_thread_cores": max(cores)}
+            for name, cores in sorted(thread_cores.items(), key=lambda item: -sum(item[1]))
+        ],
+        "disk_written_bytes_per_second": (last.disk_written_bytes - first.disk_written_bytes) / seconds,
         "host_busy_cores": (last.host_busy_s - first.host_busy_s) / seconds,
         "steal_cores": (last.steal_s - first.steal_s) / seconds,
     }
