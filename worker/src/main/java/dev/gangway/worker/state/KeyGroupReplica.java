@@ -15,6 +15,9 @@ public abstract class KeyGroupReplica {
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
     private long releasedThrough = Watermarks.MIN;
+    /** The replica has never held the entries that only output up to this position depends on. */
+    private long startPosition = Watermarks.MIN;
+
     private long writerAttempt;
 
     KeyGroupReplica(KeyGroupId id) {
@@ -63,6 +66,7 @@ public abstract class KeyGroupReplica {
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
     void startAt(long position, long attempt) {
+        startPosition = position;
         resetVersion(Math.max(Watermarks.MIN, position - getState().getHistoryMs()), position, attempt);
     }
 
@@ -74,12 +78,13 @@ public abstract class KeyGroupReplica {
      * Undoes what {@code base} has not committed, for use by {@code attempt}. Only the attempt that committed {@code base}
      * wrote what it commits; the state of any other attempt returns to the last commit that this replica saw.
      *
-     * @return false if the replica is too old, or has freed too much, to continue from {@code position}
+     * @return false if the replica is too old, began too late, or has freed too much, to continue from {@code position}
      */
     boolean undoTo(Deployment.CommittedEpoch base, long position, long attempt) {
         long watermark =
                 Math.min(base.watermark(), writerAttempt == base.attempt() ? appliedThrough : committedThrough);
-        if (Math.min(watermark, position) < releasedThrough
+        if (position < startPosition
+                || Math.min(watermark, position) < releasedThrough
                 || watermark < position - getState().getHistoryMs()) {
             return false;
         }
