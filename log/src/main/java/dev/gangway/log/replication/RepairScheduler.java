@@ -79,6 +79,11 @@ final class RepairScheduler {
         return repair == null ? null : repair.getFailure();
     }
 
+    /** The position of the entry at which the last repair failed, or {@link SegmentRepair#NO_DAMAGE}. */
+    long getDamagedPosition() {
+        return repair == null ? SegmentRepair.NO_DAMAGE : repair.getDamagedPosition();
+    }
+
     void cancel() {
         if (repair != null) {
             repair.close();

@@ -91,6 +91,17 @@ public final class Replica implements ShardLog.Listener {
         if (store != null) {
             repairs.tick(shard, store);
             store.maintainFiles(repairs.getRetainedPosition());
+            dropDamagedTail(store);
+        }
+    }
+
+    /** A damaged entry that no peer has may never have been committed, and would then block every later commit. */
+    private void dropDamagedTail(ShardStore loadedStore) {
+        long position = repairs.getDamagedPosition();
+        if (position >= loadedStore.getCommitPosition() && shard.replicas().size() > 1) {
+            LOGGER.warn("Truncating shardId={} at the damaged entry at position={}", shard.id(), position);
+            markRecovering();
+            reload(position);
         }
     }
 

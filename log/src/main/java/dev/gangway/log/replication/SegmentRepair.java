@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  * identical on all replicas, so the repair changes no position and the replica keeps serving meanwhile.
  */
 final class SegmentRepair {
+    static final long NO_DAMAGE = -1;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
     private static final int READ_BYTES = 1 << 20;
 
@@ -31,6 +33,7 @@ final class SegmentRepair {
     private final IndexRebuilder rebuilder = new IndexRebuilder();
     private @Nullable EntryFetcher fetcher;
     private @Nullable String failure;
+    private long damagedPosition = NO_DAMAGE;
     private boolean finished;
 
     SegmentRepair(LocalNode node, ShardInfo shard, ShardFiles files, ShardStore store, long base) {
@@ -74,6 +77,7 @@ final class SegmentRepair {
         closeFetcher();
         if (peerIndex == peerIds.size()) {
             failure = "no reachable replica has an intact entry at position=" + position;
+            damagedPosition = position;
             LOGGER.error("Cannot repair shardId={}: {}", shardId, failure);
             close();
             return;
@@ -111,6 +115,11 @@ final class SegmentRepair {
 
     boolean isFinished() {
         return finished;
+    }
+
+    /** The position of the entry that no peer supplied, or {@link #NO_DAMAGE}. */
+    long getDamagedPosition() {
+        return damagedPosition;
     }
 
     long getBase() {
