@@ -18,6 +18,7 @@ final class DiskBudget {
     private static final double MAX_TOTAL_SHARE = 0.9;
     private static final double RESERVE_SHARE = 0.05;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
+    private static final long MIN_DISK_BYTES = 64 << 20;
 
     private final Disk disk;
     private final long limitBytes;
@@ -45,10 +46,17 @@ final class DiskBudget {
                 Arrays.stream(getSortedSizes(replicas, TopicKind.CHANGELOG)).sum();
         double remainingBytes = Math.max(0, (MAX_TOTAL_SHARE - RESERVE_SHARE) * capacityBytes - changelogBytes);
         double baseBytes = Math.min((double) capacityBytes, remainingBytes / (INPUT_SHARE + OUTPUT_SHARE));
-        report = new SpaceReport(
-                findShardLimit(inputSizes, (long) (INPUT_SHARE * baseBytes)),
-                findShardLimit(getSortedSizes(replicas, TopicKind.OUTPUT), (long) (OUTPUT_SHARE * baseBytes)),
-                full);
+        report = !hasEverHadSpace()
+                ? new SpaceReport(Long.MAX_VALUE, Long.MAX_VALUE, true)
+                : new SpaceReport(
+                        findShardLimit(inputSizes, (long) (INPUT_SHARE * baseBytes)),
+                        findShardLimit(getSortedSizes(replicas, TopicKind.OUTPUT), (long) (OUTPUT_SHARE * baseBytes)),
+                        full);
+    }
+
+    /** A disk that was full from the start says nothing about its capacity, so nothing is deleted to fit it. */
+    private boolean hasEverHadSpace() {
+        return diskBytes >= Math.min(MIN_DISK_BYTES, disk.getTotalBytes() / 100);
     }
 
     private static long[] getSortedSizes(Collection<Replica> replicas, TopicKind kind) {
