@@ -9,6 +9,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.min(memoryLimitBytes / 64, Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount)));
     }
 
+    /** The input that one lagging window key group keeps in memory. */
+    long computeKeyGroupQueueBytes() {
+        return Math.min(memoryLimitBytes / 256, MIB);
+    }
+
     long computeShuffleBytes() {
         return Math.min(memoryLimitBytes / 16, 64 * MIB);
     }

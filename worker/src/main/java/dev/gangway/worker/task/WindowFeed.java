@@ -19,7 +19,6 @@ import java.util.function.LongSupplier;
  * a lagging key group takes bounded memory and delays no other.
  */
 final class WindowFeed {
-    private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
     private final TaskContext context;
     private final ChangelogFetcher changelog;
@@ -27,6 +26,7 @@ final class WindowFeed {
     private final WindowInput input;
     private final BatchSink changelogBatches;
     private final BatchSink rows;
+    private final long maxBufferedBytes;
 
     /** Every batch with a timestamp in ({@code queueStart}, {@code inputWatermark}]. */
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
@@ -45,6 +45,10 @@ final class WindowFeed {
         this.context = context;
         this.changelog = changelog;
         this.replica = replica;
+        maxBufferedBytes = new MemberBudget(
+                        context.getServices().memoryLimitBytes(),
+                        context.getDeployment().members().size())
+                .computeKeyGroupQueueBytes();
         input = new WindowInput(replica.getWindow(), replica.getId().keyGroup());
         Deployment.Stage stage =
                 context.getDeployment().findStage(replica.getId().stageId());
@@ -104,7 +108,7 @@ final class WindowFeed {
         committed = barrier;
         committedPosition = position;
         replica.markCommitted(barrier.watermark(), position);
-        while (queuedBytes > MAX_BUFFERED_BYTES && getTimestamp(queue.element()) <= barrier.watermark()) {
+        while (queuedBytes > maxBufferedBytes && getTimestamp(queue.element()) <= barrier.watermark()) {
             queueStart = getTimestamp(removeBatch());
         }
     }
@@ -113,7 +117,7 @@ final class WindowFeed {
         // Entries that a finished state still counts as pending wait for the watermark, so they must not stop the feed.
         while (!fetching
                 && (finishedWatermark == replica.getAppliedThrough()
-                        || replica.getState().getPendingBytes() < MAX_BUFFERED_BYTES)) {
+                        || replica.getState().getPendingBytes() < maxBufferedBytes)) {
             if (isRestoring()) {
                 fetchBatches();
             } else if (queue.isEmpty()) {
