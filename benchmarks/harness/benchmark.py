@@ -26,6 +26,7 @@ from .usage import compute_usage, measure_directory_bytes, take_snapshot
 LOAD_JAVA_OPTIONS = "-Xms2g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
+STATUS_LEAD_S = 2
 RECOUNT_NICENESS = 5
 EVENTS_PER_RECOUNT_THREAD = 125_000
 EVENTS_PER_PRODUCER = 400_000
@@ -140,8 +141,10 @@ class Benchmark:
         roles_by_pid.update({process.pid: name for name, process in tools.processes.items()})
         tools.wait_until(lambda: time.time() >= load_start_s + options.warm_up)
         first = take_snapshot(roles_by_pid)
+        tools.wait_until(lambda: time.time() >= load_start_s + end_s - STATUS_LEAD_S)
+        metrics = self.cluster.fetch_job_status(self.job_name)["metrics"]
         tools.wait_until(lambda: time.time() >= load_start_s + end_s)
-        return compute_usage(first, take_snapshot(roles_by_pid), options.rate)
+        return {**compute_usage(first, take_snapshot(roles_by_pid), options.rate), "job_metrics": metrics}
 
     def stop_cluster(self) -> None:
         if self.cluster.directory.exists():

@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The readable form of jobs. */
 final class JobText {
@@ -99,7 +100,19 @@ final class JobText {
                 .addRow(
                         "Output latency:",
                         String.format(Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
+                .addRow("Steps, P50/P99 ms:", formatSteps(metrics))
                 .addRow("State size:", ByteSize.formatBytes(metrics.stateBytes()));
+    }
+
+    private static String formatSteps(JobMetrics metrics) {
+        return metrics.stepLatencies().entrySet().stream()
+                .map(step -> String.format(
+                        Locale.ROOT,
+                        "%s %.0f/%.0f",
+                        step.getKey(),
+                        step.getValue().p50Ms(),
+                        step.getValue().p99Ms()))
+                .collect(Collectors.joining(", "));
     }
 
     private static Table formatRestarts(JobStatus job) {

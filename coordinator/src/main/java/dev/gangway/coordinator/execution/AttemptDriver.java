@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Send {@code Prepare} to every worker. When all have answered, send {@code Start}.
- *   <li>Send {@code CloseEpoch} at a fixed rate, while the number of uncommitted epochs permits.
+ *   <li>Send {@code CloseEpoch} at the rate of the {@link EpochPacer}, while the number of uncommitted epochs permits.
  *   <li>When every member has reported an epoch, propose its commit at once. The attempt's first commit also waits until
  *       every shard of the job has replicated the attempt's fence.
  * </ol>
@@ -59,7 +58,7 @@ public final class AttemptDriver {
     private final Set<Integer> unfencedShardIds = new TreeSet<>();
     private final EpochCollector collector;
     private final AttemptMetrics metrics;
-    private final long intervalNs;
+    private final EpochPacer pacer;
     private long committedEpoch;
     private long closedEpoch;
     private long nextCloseNs;
@@ -72,7 +71,7 @@ public final class AttemptDriver {
             MetadataStore store,
             Membership membership,
             Job job,
-            long epochIntervalMs,
+            long fixedEpochIntervalMs,
             Consumer<Change.CommitEpoch> committer) {
         this.clock = clock;
         this.store = store;
@@ -80,12 +79,12 @@ public final class AttemptDriver {
         this.committer = committer;
         health = new ShardHealth(membership);
         group = requireNonNull(job.findActiveGroup());
-        deployment = Deployments.buildDeployment(
-                job, epochIntervalMs, store.getCommitted().getTopologyVersion());
+        pacer = new EpochPacer(group.members().size(), fixedEpochIntervalMs);
+        deployment = Deployments.buildDeployment(job, store.getCommitted().getTopologyVersion());
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
         collector = new EpochCollector(job, group.members().size());
-        metrics = new AttemptMetrics(clock, deployment);
-        intervalNs = TimeUnit.MILLISECONDS.toNanos(epochIntervalMs);
+        metrics = new AttemptMetrics(clock, deployment, pacer);
+
         committedEpoch = job.committed().epoch();
         closedEpoch = committedEpoch;
         if (job.state() == JobState.RECOVERING) {
@@ -122,8 +121,7 @@ public final class AttemptDriver {
     /** The deployment with the job's last commit as its base. */
     public Deployment buildCurrentDeployment() {
         Metadata metadata = store.getCommitted();
-        return Deployments.buildDeployment(
-                metadata.getJob(deployment.jobId()), deployment.epochIntervalMs(), metadata.getTopologyVersion());
+        return Deployments.buildDeployment(metadata.getJob(deployment.jobId()), metadata.getTopologyVersion());
     }
 
     /** Whether this process of the worker has tasks of the attempt. */
@@ -212,7 +210,7 @@ public final class AttemptDriver {
             handlePrepared(session);
         }
         if (collector.getCompleteEpoch() > completeEpoch) {
-            metrics.recordLastReporter(report.memberIndex());
+            metrics.recordLastReport(report);
             commitCompleteEpoch();
         }
         return violation;
@@ -258,6 +256,7 @@ public final class AttemptDriver {
         }
         closeNextEpoch();
         long nowNs = clock.getNanoTime();
+        long intervalNs = pacer.getIntervalNs();
         nextCloseNs += intervalNs;
         if (nextCloseNs - nowNs < intervalNs / 2) {
             nextCloseNs = nowNs + intervalNs;

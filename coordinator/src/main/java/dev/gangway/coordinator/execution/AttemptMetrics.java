@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Comparator;
@@ -26,6 +27,9 @@ public final class AttemptMetrics {
 
     private final LeaderClock clock;
     private final Deployment deployment;
+    private final EpochPacer pacer;
+    private final StepLatencies steps = new StepLatencies();
+    private final NavigableMap<Long, Long> reportTimesNs = new TreeMap<>();
     private final Map<Integer, Sample> samples = new TreeMap<>();
     private final NavigableMap<Long, Long> closeTimesNs = new TreeMap<>();
     private final RecentSamples commitLatenciesNs = new RecentSamples();
@@ -34,7 +38,8 @@ public final class AttemptMetrics {
     private long emittedWatermark = Watermarks.MIN;
     private long lastCommitLatencyNs;
 
-    AttemptMetrics(LeaderClock clock, Deployment deployment) {
+    AttemptMetrics(LeaderClock clock, Deployment deployment, EpochPacer pacer) {
+        this.pacer = pacer;
         this.clock = clock;
         this.deployment = deployment;
     }
@@ -58,9 +63,10 @@ public final class AttemptMetrics {
                         .max()
                         .orElse(0),
                 samples.values().stream().mapToDouble(Sample::busyRatio).max().orElse(0),
-                deployment.epochIntervalMs(),
+                pacer.getIntervalMs(),
                 commitLatenciesNs.summarizeLatency(NS_PER_MS),
                 outputLatenciesMs.summarizeLatency(1),
+                steps.summarizeSteps(),
                 findSlowestWorker());
     }
 
@@ -116,8 +122,15 @@ public final class AttemptMetrics {
         closeTimesNs.put(epoch, clock.getNanoTime());
     }
 
-    void recordLastReporter(int memberIndex) {
-        lastReporters.add(memberIndex);
+    void recordLastReport(NodeMessage.EpochPrepared report) {
+        lastReporters.add(report.memberIndex());
+        reportTimesNs.put(report.epoch(), clock.getNanoTime());
+        steps.recordReport(report);
+        Long closeTimeNs = closeTimesNs.get(report.epoch());
+        if (closeTimeNs != null && followsWallClock(report.watermark())) {
+            long sinceCloseMs = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - closeTimeNs);
+            steps.recordWatermarkLag(clock.getWallClockMs() - sinceCloseMs - report.watermark());
+        }
     }
 
     void recordCommit(Job job) {
@@ -125,8 +138,12 @@ public final class AttemptMetrics {
         for (long closeTimeNs : committed.values()) {
             lastCommitLatencyNs = clock.getNanoTime() - closeTimeNs;
             commitLatenciesNs.add(lastCommitLatencyNs);
+            pacer.recordCommit(lastCommitLatencyNs);
         }
         committed.clear();
+        Map<Long, Long> reported = reportTimesNs.headMap(job.committed().epoch(), true);
+        reported.values().forEach(reportTimeNs -> steps.recordConsensus(clock.getNanoTime() - reportTimeNs));
+        reported.clear();
         if (followsWallClock(emittedWatermark)) {
             outputLatenciesMs.add(Math.max(0, clock.getWallClockMs() - emittedWatermark));
         }

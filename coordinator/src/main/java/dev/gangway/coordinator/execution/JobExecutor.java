@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -123,10 +121,8 @@ public final class JobExecutor {
     }
 
     private void startExecution(Job job, int earlierErrorCount) {
-        int memberCount = requireNonNull(job.findActiveGroup()).members().size();
-        long intervalMs =
-                fixedEpochIntervalMs > 0 ? fixedEpochIntervalMs : Deployments.chooseEpochIntervalMs(memberCount);
-        AttemptDriver driver = new AttemptDriver(clock, store, membership, job, intervalMs, this::proposeCommit);
+        AttemptDriver driver =
+                new AttemptDriver(clock, store, membership, job, fixedEpochIntervalMs, this::proposeCommit);
         Execution execution = new Execution(clock, store, membership, driver, earlierErrorCount, failureListener);
         executionsByJobId.put(job.id(), execution);
         execution.start();

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * The nodes that this leader can reach.
  *
  * <p>A node is <em>alive</em>, <em>awaited</em> or lost. An awaited node probably works but has no session: the metadata
- * says that it was in use when this term began, or it closed its connection because this process was paused. Nothing is
+ * says that it was in use when this term began, or it closed its connection because this process was paused or slow. Nothing is
  * decided against an awaited node until its grace period ends, so a coordinator failover restarts no group.
  */
 public final class Membership {
@@ -187,12 +187,16 @@ public final class Membership {
         session.getConnection().accept(new NodeConnection.Handler() {
             @Override
             public void onMessage(NodeMessage message) {
-                handleMessage(session, message);
+                if (message instanceof NodeMessage.Reconnecting) {
+                    handleClose(session, true);
+                } else {
+                    handleMessage(session, message);
+                }
             }
 
             @Override
             public void onClose() {
-                handleClose(session);
+                handleClose(session, clock.getRecentPauseMs(GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS);
             }
         });
     }
@@ -224,12 +228,12 @@ public final class Membership {
         listener.onMessage(session, message);
     }
 
-    private void handleClose(Session session) {
+    private void handleClose(Session session, boolean expectedBack) {
         removeSession(session);
         if (!session.isAlive()) {
             return;
         }
-        if (clock.getRecentPauseMs(GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS) {
+        if (expectedBack) {
             awaitedNodeIds.add(session.getNodeId());
             graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
         } else {

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Address;
@@ -29,7 +30,9 @@ final class NodeMessageValidator {
     private static boolean isComplete(NodeMessage message) {
         if (message instanceof NodeMessage.EpochPrepared report) {
             return matchAll(report.checkpoints(), checkpoint -> checkpoint.state() != null)
-                    && hasNoNull(report.emitPositions());
+                    && hasNoNull(report.emitPositions())
+                    && report.stepDurationsUs() != null
+                    && report.stepDurationsUs().length == EpochStep.values().length;
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {

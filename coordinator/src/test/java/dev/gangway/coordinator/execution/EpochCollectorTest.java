@@ -14,8 +14,6 @@ import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class EpochCollectorTest {
     private final EpochCollector collector = new EpochCollector(
@@ -32,7 +30,7 @@ class EpochCollectorTest {
         List<SourceCheckpoint> checkpoints =
                 withCheckpoint ? List.of(new SourceCheckpoint(member, epoch, new byte[0])) : List.of();
         return collector.addReport(new EpochPrepared(
-                1, member, epoch, watermark, checkpoints, List.of(new EmitPosition(1, member, epoch))));
+                1, member, epoch, watermark, checkpoints, List.of(new EmitPosition(1, member, epoch)), new int[0]));
     }
 
     @Test
@@ -59,11 +57,5 @@ class EpochCollectorTest {
         assertThat(addReport(1, 1, 10, false)).contains("no checkpoint of partition=1");
         assertThat(addReport(1, 5, 50, true)).contains("never closed");
         assertThat(collector.hasCommit()).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1,10", "16,10", "83,17", "150,25"})
-    void epochIntervalGrowsWithTheGroup(int memberCount, long expectedMs) {
-        assertThat(Deployments.chooseEpochIntervalMs(memberCount)).isEqualTo(expectedMs);
     }
 }

@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The status of a cluster with 150 workers, one of them down and one excluded. */
@@ -83,6 +84,7 @@ final class StatusFixtures {
                 25,
                 new JobMetrics.Latency(9, 21, 30),
                 outputLatency,
+                Map.of("append", new JobMetrics.Latency(4, 9, 12)),
                 "worker-12");
         List<JobStatus.Stage> stages = List.of(
                 new JobStatus.Stage(0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100),

@@ -78,8 +78,13 @@ final class InboundConnection implements Connection.Listener {
             responder.sendNotLeader(request.shardId());
             return;
         }
-        Objects.requireNonNull(shard.getInputWriter()).recordFetch();
-        InputRequests.fetchInput(leader, request, responder);
+        Objects.requireNonNull(shard.getInputWriter()).refreshClock(committed -> {
+            if (committed) {
+                InputRequests.fetchInput(leader, request, responder);
+            } else {
+                responder.sendNotLeader(request.shardId());
+            }
+        });
     }
 
     private void handleResolveOffsets(LogRequest.ResolveOffsets request, Responder responder) {

@@ -22,8 +22,7 @@ import java.util.function.Consumer;
  * event's time is above that of every earlier entry, and no reader sees a time inside an outage before its event.
  */
 final class InputWriter {
-    private static final long CLOCK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long READER_TIMEOUT_MS = 250;
+    private static final long MAX_CLOCK_AGE_NS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final long OUTAGE_REPEAT_MS = 100;
 
     private final LocalNode node;
@@ -37,9 +36,8 @@ final class InputWriter {
     private boolean outageDue = true;
     private long seenDisruptionCount;
     private long lastOutageNs;
-    private long lastFetchNs;
     private long lastAdvanceNs;
-    private boolean clockTimerRunning;
+    private boolean refreshing;
 
     InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId) {
         node = services.node();
@@ -50,7 +48,7 @@ final class InputWriter {
         topicId = topic.id();
         activity = new ProducerActivity(topic, shardId);
         lastOutageNs = node.getNanoTime();
-        lastAdvanceNs = lastOutageNs - CLOCK_INTERVAL_NS;
+        lastAdvanceNs = lastOutageNs - MAX_CLOCK_AGE_NS;
     }
 
     /** Does not release {@code batch}. */
@@ -156,26 +154,23 @@ final class InputWriter {
         activity.removeIdleProducers(state.getClockMs());
     }
 
-    /** Keeps the clock entries running for a while. */
-    void recordFetch() {
-        lastFetchNs = node.getNanoTime();
-        if (!clockTimerRunning) {
-            writeClockEntries();
-        }
-    }
-
-    private void writeClockEntries() {
-        clockTimerRunning = leader.isElected() && node.getElapsedMs(lastFetchNs) < READER_TIMEOUT_MS;
-        if (!clockTimerRunning) {
-            return;
-        }
-        if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= CLOCK_INTERVAL_NS) {
+    /**
+     * Runs {@code fetch} once the committed clock is fresh. Without recent batches that takes a clock entry, which all
+     * fetches of an epoch share. So a quiet shard syncs once per epoch, and not at all without readers.
+     */
+    void refreshClock(Leader.CommitCallback fetch) {
+        if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= MAX_CLOCK_AGE_NS) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
                 leader.append(leader.allocateEntry(EntryType.CLOCK, 0), timeMs);
             }
+            refreshing = true;
+            leader.awaitCommit(committed -> refreshing = false);
         }
-        long delayNs = CLOCK_INTERVAL_NS - (node.getNanoTime() - lastAdvanceNs);
-        node.getLoop().schedule(Math.max(CLOCK_INTERVAL_NS / 4, delayNs), this::writeClockEntries);
+        if (refreshing) {
+            leader.awaitCommit(fetch);
+        } else {
+            fetch.onResult(true);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.admin;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitLatency from closing an epoch to its commit
  * @param outputLatency from the previous commit's watermark to the wall-clock time of an epoch's commit: the latency
  *     of the epoch's oldest possible row; 0 for a backfill
+ * @param stepLatencies the watermark's lag when an epoch is closed, then each step up to its commit
  * @param slowestWorker the worker that most often reported an epoch last, in the period of the latencies
  */
 public record JobMetrics(
@@ -31,6 +33,7 @@ public record JobMetrics(
         long epochIntervalMs,
         Latency commitLatency,
         Latency outputLatency,
+        Map<String, Latency> stepLatencies,
         @Nullable String slowestWorker) {
 
     /** Percentiles over the most recent epochs, a few seconds of them. */

@@ -23,7 +23,7 @@ public record Deployment(
         int exceptionsTopicId,
         int[] partitionOwners,
         List<Stage> stages,
-        long epochIntervalMs,
+
         long topologyVersion,
         CommittedEpoch base) {
     public static final int NO_TOPIC = -1;

@@ -102,6 +102,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private void checkSilence() {
         if (connection != null && ++silentTickCount > SILENT_TICK_LIMIT) {
             LOG.info("Coordinator {} was silent for {} ms", address, SILENT_TICK_LIMIT * TICK_MS);
+            send(new NodeMessage.Reconnecting());
             reconnect(null);
         }
         loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::checkSilence);

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.control;
 
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -26,7 +27,8 @@ public sealed interface NodeMessage {
                     CommitOffsets.class,
                     FetchOffsets.class,
                     DeleteTopic.class,
-                    StoreMembership.class));
+                    StoreMembership.class,
+                    Reconnecting.class));
 
     /**
      * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
@@ -92,6 +94,9 @@ public sealed interface NodeMessage {
             List<String> unreachablePeers)
             implements NodeMessage {}
 
+    /** The node is alive, and is about to close this connection because the coordinator was silent. */
+    record Reconnecting() implements NodeMessage {}
+
     /** A worker's message about one attempt. */
     sealed interface AttemptReport extends NodeMessage {
         long attempt();
@@ -109,6 +114,7 @@ public sealed interface NodeMessage {
      * @param watermark equal for all members
      * @param checkpoints of some of its partitions; of all in an attempt's first epoch
      * @param emitPositions all of its window key groups that are behind {@code watermark}
+     * @param stepDurationsUs one for each {@link EpochStep}
      */
     record EpochPrepared(
             long attempt,
@@ -116,7 +122,8 @@ public sealed interface NodeMessage {
             long epoch,
             long watermark,
             List<SourceCheckpoint> checkpoints,
-            List<EmitPosition> emitPositions)
+            List<EmitPosition> emitPositions,
+            int[] stepDurationsUs)
             implements AttemptReport {}
 
     /**

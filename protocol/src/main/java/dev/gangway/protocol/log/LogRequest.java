@@ -40,8 +40,8 @@ public sealed interface LogRequest {
     }
 
     /**
-     * Reads partitions of one input shard. Answered at once with whatever is durable. While such requests arrive, the
-     * leader advances the shard's replicated clock every few milliseconds.
+     * Reads partitions of one input shard. It never waits for data, but if the shard's replicated clock is more than a few
+     * milliseconds old, the leader advances it first.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      */

@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.log.EpochAppender;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class EpochLedger {
     private final Deployment deployment;
     private final int memberIndex;
+    private final EpochStopwatch stopwatch;
     private final ArrayDeque<List<SourceCheckpoint>> closedCheckpoints = new ArrayDeque<>();
     private final ArrayDeque<NodeMessage.EpochPrepared> finished = new ArrayDeque<>();
     private final ArrayDeque<NodeMessage.EpochPrepared> reported = new ArrayDeque<>();
     private long reportedEpoch;
 
-    EpochLedger(Deployment deployment, int memberIndex) {
+    EpochLedger(Deployment deployment, int memberIndex, EpochStopwatch stopwatch) {
+        this.stopwatch = stopwatch;
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         reportedEpoch = deployment.base().epoch();
@@ -33,19 +36,22 @@ final class EpochLedger {
     }
 
     void finishEpoch(Barrier barrier, List<EmitPosition> emitPositions) {
+        stopwatch.finishStep(barrier.epoch(), EpochStep.WINDOWS);
         finished.add(new NodeMessage.EpochPrepared(
                 deployment.attempt(),
                 memberIndex,
                 barrier.epoch(),
                 barrier.watermark(),
                 closedCheckpoints.remove(),
-                emitPositions));
+                emitPositions,
+                stopwatch.getDurationsUs(barrier.epoch())));
     }
 
     /** Passes on the finished epochs that are durable, in order. */
     void reportEpochs(EpochAppender appender, Consumer<NodeMessage.AttemptReport> reports) {
         while (!finished.isEmpty() && appender.isDurable(finished.element().epoch())) {
             NodeMessage.EpochPrepared report = finished.remove();
+            stopwatch.finishStep(report.epoch(), EpochStep.APPEND);
             reported.add(report);
             reportedEpoch = report.epoch();
             reports.accept(report);

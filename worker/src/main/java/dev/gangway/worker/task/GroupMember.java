@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
@@ -50,6 +51,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     private final Shuffle shuffle;
     private final EpochAppender appender;
     private final ChangelogFetcher changelog;
+    private final EpochStopwatch stopwatch;
     private final EpochLedger ledger;
     private final SourceTask source;
     private final DeduplicateTask deduplicate;
@@ -92,8 +94,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
                 this::schedulePoll,
                 this::failPermanently);
         changelog = new ChangelogFetcher(services.log(), deployment);
-        ledger = new EpochLedger(deployment, memberIndex);
-        source = new SourceTask(this, budget.computeEpochBytes());
+        stopwatch = new EpochStopwatch(services.loop());
+        ledger = new EpochLedger(deployment, memberIndex, stopwatch);
+        source = new SourceTask(this, stopwatch, budget.computeEpochBytes());
         deduplicate = new DeduplicateTask(this, changelog, replicas);
         windows = new WindowTask(this, changelog, replicas);
         meter = new MemberMeter(memberIndex, source, deduplicate, windows);
@@ -174,6 +177,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     @Override
     public void onBarrier(int round, long epoch, long watermark) {
         Barrier barrier = new Barrier(epoch, watermark);
+        stopwatch.finishStep(epoch, round == SourceTask.ROUND ? EpochStep.FIRST_SHUFFLE : EpochStep.SECOND_SHUFFLE);
         if (round == SourceTask.ROUND) {
             ledger.closeEpoch(source.takeCheckpoints(barrier));
             deduplicate.addBarrier(barrier);
@@ -275,14 +279,21 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         }
         if (deduplicate.isReady(hasSecondRound)) {
             Barrier barrier = deduplicate.runSlice();
-            if (barrier != null && hasSecondRound) {
-                shuffle.sendBarrier(DeduplicateTask.ROUND, barrier.epoch(), barrier.watermark());
-            } else if (barrier != null) {
-                windows.addBarrier(barrier);
+            if (barrier != null) {
+                finishDeduplication(barrier);
             }
             return true;
         }
         return windows.runBackgroundSlice();
+    }
+
+    private void finishDeduplication(Barrier barrier) {
+        stopwatch.finishStep(barrier.epoch(), EpochStep.DEDUPLICATE);
+        if (hasSecondRound) {
+            shuffle.sendBarrier(DeduplicateTask.ROUND, barrier.epoch(), barrier.watermark());
+        } else {
+            windows.addBarrier(barrier);
+        }
     }
 
     private List<String> listAwaitedNodes(long epoch) {

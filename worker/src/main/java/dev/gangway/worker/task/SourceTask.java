@@ -3,6 +3,7 @@ package dev.gangway.worker.task;
 import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
@@ -36,6 +37,7 @@ final class SourceTask {
     private static final int CHECKPOINT_INTERVAL_EPOCHS = 8;
 
     private final TaskContext context;
+    private final EpochStopwatch stopwatch;
     private final Deployment deployment;
     private final LogClient log;
     private final EventRouter router;
@@ -51,7 +53,8 @@ final class SourceTask {
     private long backpressureNs;
     private boolean backpressured;
 
-    SourceTask(TaskContext context, long epochBytes) {
+    SourceTask(TaskContext context, EpochStopwatch stopwatch, long epochBytes) {
+        this.stopwatch = stopwatch;
         this.context = context;
         deployment = context.getDeployment();
         log = context.getServices().log();
@@ -83,7 +86,9 @@ final class SourceTask {
 
     void closeEpoch(long epoch) {
         if (epoch > closedEpoch) {
-            closedEpoch = epoch;
+            while (closedEpoch < epoch) {
+                stopwatch.startEpoch(++closedEpoch);
+            }
             fetchAllShards();
             fetchers.forEach(fetcher -> fetcher.awaitedByBarrier = fetcher.fetching);
             sendBarriers();
@@ -152,6 +157,7 @@ final class SourceTask {
             sentBarrier = new Barrier(
                     sentBarrier.epoch() + 1,
                     Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(jobWatermark)));
+            stopwatch.finishStep(sentBarrier.epoch(), EpochStep.FETCH);
             context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
         }
     }
