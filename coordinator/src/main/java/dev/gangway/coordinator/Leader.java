@@ -17,6 +17,7 @@ import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.scheduling.SpareWarmer;
 import dev.gangway.coordinator.shard.ReplicaRebuilder;
 import dev.gangway.coordinator.shard.ShardLeaderSupervisor;
 import dev.gangway.coordinator.shard.TopologyPublisher;
@@ -63,6 +64,7 @@ final class Leader implements MetadataStateMachine.Term, Membership.Listener {
         executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
         scheduler = new Scheduler(clock, store, membership, executor);
         movePlanner = new MovePlanner(clock, store, membership, executor);
+        new SpareWarmer(store, membership, executor).start(clock);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaRebuilder(clock, store, membership, config.replicaRebuildDelayMs()).start();

@@ -18,18 +18,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
 final class DataLoop {
-    private final String workerId;
+    private final WorkerConfig config;
     private final int loopIndex;
     private final LoopServices services;
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
+    private @Nullable WarmUpRun warmUpRun;
+    private boolean hasRunTasks;
 
     /** {@code reports} receives the messages for the coordinator. */
     DataLoop(WorkerConfig config, int loopIndex, Environment environment, Consumer<NodeMessage.AttemptReport> reports) {
-        this.workerId = config.nodeId();
+        this.config = config;
         this.loopIndex = loopIndex;
         this.reports = reports;
         services = new LoopServices(
@@ -54,9 +57,13 @@ final class DataLoop {
     }
 
     void prepareAttempt(Deployment deployment) {
+        if (warmUpRun != null) {
+            warmUpRun.finish();
+        }
+        hasRunTasks = true;
         List<Deployment.Member> members = deployment.members();
         int memberIndex = IntStream.range(0, members.size())
-                .filter(index -> members.get(index).workerId().equals(workerId)
+                .filter(index -> members.get(index).workerId().equals(config.nodeId())
                         && members.get(index).loopIndex() == loopIndex)
                 .findFirst()
                 .orElse(-1);
@@ -74,7 +81,7 @@ final class DataLoop {
     void abortAttempt(long jobId, boolean keepState) {
         JobHost host = hostsByJobId.get(jobId);
         if (host != null && keepState) {
-            host.closeMember();
+            host.close();
         } else if (host != null) {
             host.close();
             hostsByJobId.remove(jobId);
@@ -86,7 +93,27 @@ final class DataLoop {
                 .filter(keyGroup -> keyGroup.loopIndex() == loopIndex)
                 .map(keyGroup -> new KeyGroupId(keyGroup.stageId(), keyGroup.keyGroup()))
                 .toList();
-        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, caughtUpListener);
+        if (!ids.isEmpty()) {
+            warmUp(preload.deployment());
+        }
+        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, () -> {
+            if (warmUpRun == null) {
+                caughtUpListener.run();
+            } else {
+                warmUpRun.addCompletionListener(caughtUpListener);
+            }
+        });
+    }
+
+    /** Does nothing on a loop that has run tasks. */
+    void warmUp(Deployment deployment) {
+        if (!hasRunTasks) {
+            hasRunTasks = true;
+            Deployment.Member self = new Deployment.Member(
+                    config.nodeId(), loopIndex, config.loopAddresses().get(loopIndex), 0);
+            warmUpRun = new WarmUpRun(services, deployment, self);
+            warmUpRun.addCompletionListener(() -> warmUpRun = null);
+        }
     }
 
     /** Does the periodic checks, and returns the progress of each running member. */
@@ -104,11 +131,19 @@ final class DataLoop {
     }
 
     private JobHost getOrCreateHost(long jobId) {
-        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services));
+        return hostsByJobId.computeIfAbsent(
+                jobId, key -> new JobHost(services, config.standbyCopies(), this::sumMemoryBytes));
     }
 
     /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
+        for (JobHost host : hostsByJobId.values()) {
+            boolean hasCopy = true;
+            while (hasCopy
+                    && (double) sumMemoryBytes() > Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes()) {
+                hasCopy = host.dropStandbyCopy();
+            }
+        }
         if (sumMemoryBytes() <= services.memoryLimitBytes()) {
             return;
         }
@@ -121,10 +156,10 @@ final class DataLoop {
                     .getKey();
             runOnMember(
                     jobId,
-                    member -> member.failPermanently(
-                            "state of " + (usedBytes >> 20) + " MiB exceeds the memory limit of "
-                                    + (services.memoryLimitBytes() >> 20) + " MiB on " + workerId + " loop " + loopIndex
-                                    + "; give the workers more memory or the job more parallelism, then resume the job"));
+                    member -> member.failPermanently("state of " + (usedBytes >> 20)
+                            + " MiB exceeds the memory limit of "
+                            + (services.memoryLimitBytes() >> 20) + " MiB on " + config.nodeId() + " loop " + loopIndex
+                            + "; give the workers more memory or the job more parallelism, then resume the job"));
             abortAttempt(jobId, false);
         }
     }

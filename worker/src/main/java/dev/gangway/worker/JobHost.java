@@ -4,7 +4,6 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
-import dev.gangway.worker.state.Preloader;
 import dev.gangway.worker.state.ReplicaStore;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
@@ -12,18 +11,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Everything of one job on one data loop: its state, its current member and its preload. */
+/** Everything of one job on one data loop: its state, its current member, its standbys and its preload. */
 final class JobHost {
     private final LoopServices services;
+    private final boolean keepsStandbyCopies;
+    private final LongSupplier loopMemoryBytes;
     private final ReplicaStore state = new ReplicaStore();
     private @Nullable GroupMember member;
-    private @Nullable Preloader preloader;
+    private @Nullable Standbys standbys;
+    private @Nullable Preload preload;
+    private List<KeyGroupId> standbyIds = List.of();
     private List<KeyGroupId> preloadedIds = List.of();
 
-    JobHost(LoopServices services) {
+    /** {@code loopMemoryBytes} is the memory of all jobs on the loop. */
+    JobHost(LoopServices services, boolean keepsStandbyCopies, LongSupplier loopMemoryBytes) {
         this.services = services;
+        this.keepsStandbyCopies = keepsStandbyCopies;
+        this.loopMemoryBytes = loopMemoryBytes;
     }
 
     @Nullable
@@ -31,60 +38,93 @@ final class JobHost {
         return member;
     }
 
-    /** {@code memberIndex} is -1 if the attempt has no task on this loop. Preloaded key groups stay preloaded. */
+    /** {@code memberIndex} is -1 if the attempt has no task on this loop. A new attempt ends the preload. */
     void prepareAttempt(Deployment deployment, int memberIndex, Consumer<NodeMessage.AttemptReport> reports) {
-        closeMember();
-        closePreloader();
-        List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(preloadedIds));
+        close();
+        standbyIds =
+                keepsStandbyCopies && memberIndex >= 0 ? Standbys.listKeyGroups(deployment, memberIndex) : List.of();
+        List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
         if (memberIndex >= 0) {
             member = new GroupMember(services, deployment, memberIndex, replicas, reports);
         }
-        Set<KeyGroupId> ownedIds =
-                new HashSet<>(replicas.stream().map(KeyGroupReplica::getId).toList());
-        preload(
-                deployment,
-                preloadedIds.stream()
-                        .filter(id -> !ownedIds.contains(id)
-                                && deployment.stages().stream().anyMatch(stage -> stage.stageId() == id.stageId()))
-                        .toList(),
-                () -> {});
+        restartStandbys();
     }
 
-    void preload(Deployment deployment, List<KeyGroupId> ids, Runnable caughtUpListener) {
-        closePreloader();
-        preloadedIds = ids;
-        preloader = new Preloader(services.loop(), services.log(), state, deployment, ids, caughtUpListener);
-        preloader.startPass();
+    /** Replaces the preload. {@code completionListener} runs when the copies of {@code ids} are up to date. */
+    void preload(Deployment deployment, List<KeyGroupId> ids, Runnable completionListener) {
+        closePreload();
+        preloadedIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
+        Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);
+        copyIds.addAll(preloadedIds);
+        state.retainCopies(copyIds);
+        restartStandbys();
+        if (preloadedIds.isEmpty()) {
+            completionListener.run();
+        } else {
+            preload = new Preload(services, state, deployment, preloadedIds, completionListener);
+        }
+    }
+
+    /** Frees one standby copy, of the last stage first: only missing ids stall the whole group. False if there is none. */
+    boolean dropStandbyCopy() {
+        for (int index = standbyIds.size() - 1; index >= 0; index--) {
+            KeyGroupId id = standbyIds.get(index);
+            if (state.hasReplica(id) && !preloadedIds.contains(id)) {
+                state.dropCopy(id);
+                restartStandbys();
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Frees the replicas that no running attempt owns. */
     void dropCopies() {
-        closePreloader();
-        preloadedIds = List.of();
-        state.dropUnusedReplicas(Set.of());
+        if (preload != null) {
+            preload.abandon();
+        }
+        closePreload();
+        state.retainCopies(Set.of());
+        restartStandbys();
     }
 
-    void closeMember() {
+    /** Stops all work, and keeps the state. */
+    void close() {
         if (member != null) {
             member.close();
             member = null;
         }
+        closeStandbys();
+        closePreload();
         state.releaseReplicas();
-    }
-
-    void close() {
-        closeMember();
-        closePreloader();
     }
 
     long getMemoryBytes() {
         return state.getMemoryBytes() + (member == null ? 0 : member.getMemoryBytes());
     }
 
-    private void closePreloader() {
-        if (preloader != null) {
-            preloader.close();
-            preloader = null;
+    /** Cancels the read of a copy that may have been dropped. A preloaded copy is left to the preload. */
+    private void restartStandbys() {
+        closeStandbys();
+        List<KeyGroupId> ids =
+                standbyIds.stream().filter(id -> !preloadedIds.contains(id)).toList();
+        if (member != null && !ids.isEmpty()) {
+            standbys = new Standbys(services, state, member, ids, loopMemoryBytes);
         }
+    }
+
+    private void closeStandbys() {
+        if (standbys != null) {
+            standbys.close();
+            standbys = null;
+        }
+    }
+
+    private void closePreload() {
+        if (preload != null) {
+            preload.close();
+            preload = null;
+        }
+        preloadedIds = List.of();
     }
 }

@@ -98,6 +98,8 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
+        } else if (message instanceof CoordinatorMessage.WarmUp warmUp) {
+            dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.warmUp(warmUp.deployment())));
         }
     }
 

@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param loopAddresses the shuffle address of each data loop
  * @param memoryLimitBytes for the state of all jobs, divided equally among the data loops
+ * @param standbyCopies false, from the system property {@code gangway.standbyCopies}, saves the CPU and memory of standby
+ *     copies, and makes a restart read lost state from the changelog (journal/recovery.md)
  */
 public record WorkerConfig(
         String nodeId,
@@ -17,6 +19,7 @@ public record WorkerConfig(
         List<Address> loopAddresses,
         List<Address> coordinators,
         long memoryLimitBytes,
+        boolean standbyCopies,
         Experiments experiments) {
     public WorkerConfig(
             String nodeId,
@@ -32,6 +35,7 @@ public record WorkerConfig(
                 loopAddresses,
                 coordinators,
                 memoryLimitBytes,
+                Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
                 Experiments.parse(System.getProperties()));
     }
 }

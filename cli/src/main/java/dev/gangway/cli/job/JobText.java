@@ -116,12 +116,13 @@ final class JobText {
     }
 
     private static Table formatRestarts(JobStatus job) {
-        Table restarts = new Table("RESTART TIME", "NODE", "STALL", "CAUSE");
+        Table restarts = new Table("RESTART TIME", "NODE", "STALL", "PHASES (MS)", "CAUSE");
         for (JobStatus.Restart restart : job.recentRestarts()) {
             restarts.addRow(
                     Instant.ofEpochMilli(restart.timeMs()),
                     restart.node(),
                     restart.stallMs() == null ? null : restart.stallMs() + " ms",
+                    restart.phases() == null ? null : restart.phases().formatDurations(),
                     restart.cause());
         }
         return restarts;

@@ -13,6 +13,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -59,6 +60,7 @@ public final class AttemptDriver {
     private final EpochCollector collector;
     private final AttemptMetrics metrics;
     private final EpochPacer pacer;
+    private final RestartTimer restartTimer;
     private long committedEpoch;
     private long closedEpoch;
     private long nextCloseNs;
@@ -84,6 +86,7 @@ public final class AttemptDriver {
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
         collector = new EpochCollector(job, group.members().size());
         metrics = new AttemptMetrics(clock, deployment, pacer);
+        restartTimer = new RestartTimer(clock, job);
 
         committedEpoch = job.committed().epoch();
         closedEpoch = committedEpoch;
@@ -186,6 +189,7 @@ public final class AttemptDriver {
 
     void handlePrepared(Session session) {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
+            restartTimer.recordPrepared();
             Session.broadcast(listSessions(), new CoordinatorMessage.Start(getAttempt()));
             startEpochs();
             LOG.info(
@@ -194,6 +198,10 @@ public final class AttemptDriver {
                     getAttempt(),
                     incarnations.size());
         }
+    }
+
+    void handleRestored() {
+        restartTimer.recordRestored();
     }
 
     /** Returns the invariant that {@code report} violates, or null. */
@@ -218,7 +226,9 @@ public final class AttemptDriver {
 
     /** Called after each report that completes an epoch, and after each heartbeat of a log node. */
     void commitCompleteEpoch() {
-        unfencedShardIds.removeIf(this::isFenced);
+        if (unfencedShardIds.removeIf(this::isFenced)) {
+            restartTimer.recordFenced();
+        }
         if (!stopped && unfencedShardIds.isEmpty() && collector.hasCommit()) {
             committer.accept(collector.takeCommit(clock.getWallClockMs()));
         }
@@ -231,6 +241,10 @@ public final class AttemptDriver {
         if (closeOverdue) {
             closeNextEpoch();
         }
+        RestartPhases phases = restartTimer.recordCommit(job);
+        if (phases != null) {
+            clock.scheduleNs(0, () -> publishPhases(phases));
+        }
     }
 
     /** Returns whether an epoch was committed since the last call. */
@@ -238,6 +252,18 @@ public final class AttemptDriver {
         boolean committed = committedSinceCheck;
         committedSinceCheck = false;
         return committed;
+    }
+
+    private void publishPhases(RestartPhases phases) {
+        LOG.info(
+                "Job {} restarted as attempt={}; phases in ms: {}",
+                deployment.spec().name(),
+                getAttempt(),
+                phases.formatDurations());
+        Job job = store.getProposed().findJob(getJobId());
+        if (job != null && job.attempt().number() == getAttempt()) {
+            store.propose(List.of(new Change.RecordRestartPhases(getJobId(), phases)));
+        }
     }
 
     private boolean isFenced(int shardId) {

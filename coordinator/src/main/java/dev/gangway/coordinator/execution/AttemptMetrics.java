@@ -70,6 +70,11 @@ public final class AttemptMetrics {
                 findSlowestWorker());
     }
 
+    /** Whether records have recently arrived. */
+    public boolean hasInput() {
+        return samples.values().stream().anyMatch(sample -> sample.recordsPerSecond() > 0);
+    }
+
     public long countRows(int stageId) {
         return sumMetric(metrics -> metrics.rowCountByStageId().getOrDefault(stageId, 0L));
     }

@@ -26,7 +26,8 @@ final class Deployments {
                         stage.outputTopicId(),
                         stage.changelogTopicId(),
                         stage.historyStart(),
-                        listOwners(group, stage.stageId())))
+                        listOwners(group, stage.stageId()),
+                        toArray(requireNonNull(group.findStage(stage.stageId())).standbys())))
                 .toList();
         return new Deployment(
                 job.id(),
@@ -42,8 +43,10 @@ final class Deployments {
     }
 
     private static int[] listOwners(TaskGroup group, int stageId) {
-        return requireNonNull(group.findStage(stageId)).owners().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+        return toArray(requireNonNull(group.findStage(stageId)).owners());
+    }
+
+    private static int[] toArray(List<Integer> values) {
+        return values.stream().mapToInt(Integer::intValue).toArray();
     }
 }

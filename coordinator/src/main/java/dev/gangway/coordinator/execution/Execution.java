@@ -153,6 +153,8 @@ public final class Execution {
                 handleError(
                         session.getNodeId(), new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
             }
+        } else if (report instanceof NodeMessage.Restored) {
+            driver.handleRestored();
         } else {
             driver.handlePrepared(session);
         }

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.metadata;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -119,6 +120,14 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.putJob(metadata.getJob(jobId).commitEpoch(this));
+        }
+    }
+
+    /** Adds the timings to the job's last restart. */
+    record RecordRestartPhases(long jobId, RestartPhases phases) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).recordRestartPhases(phases));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.JobCommit;
@@ -159,6 +160,14 @@ public record Job(
         Attempt running = new Attempt(
                 attempt.number(), attempt.baseEpoch(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
         return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()));
+    }
+
+    Job recordRestartPhases(RestartPhases phases) {
+        List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
+        JobStatus.Restart last = restarts.remove(restarts.size() - 1);
+        restarts.add(new JobStatus.Restart(last.timeMs(), last.node(), last.cause(), last.stallMs(), phases));
+        History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
+        return new Job(id, submittedAtMs, definition, attempt, progress, newHistory);
     }
 
     Job publishWatermark(long watermark) {

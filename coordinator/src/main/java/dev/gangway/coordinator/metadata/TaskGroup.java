@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The placement of all tasks of one attempt.
  *
- * @param members ordered by host
+ * @param members ordered by host, except where one has replaced a lost member
  * @param stages the source, then the keyed stages
  */
 public record TaskGroup(int parallelism, List<Member> members, List<Stage> stages) {
@@ -23,8 +23,20 @@ public record TaskGroup(int parallelism, List<Member> members, List<Stage> stage
      *
      * @param taskCounts by member index
      * @param owners the member index of each key group; for the source, of each input partition
+     * @param standbys the member index of each key group's next owner, or -1; empty for the source
      */
-    public record Stage(int stageId, List<Integer> taskCounts, List<Integer> owners) {}
+    public record Stage(int stageId, List<Integer> taskCounts, List<Integer> owners, List<Integer> standbys) {}
+
+    /** Whether every task and key group is on the same member. Standbys may differ. */
+    public boolean hasSamePlacement(TaskGroup other) {
+        return members.equals(other.members) && listPlacements().equals(other.listPlacements());
+    }
+
+    private List<Stage> listPlacements() {
+        return stages.stream()
+                .map(stage -> new Stage(stage.stageId(), stage.taskCounts(), stage.owners(), List.of()))
+                .toList();
+    }
 
     public int countTasks() {
         return parallelism * stages.size();

@@ -1,11 +1,14 @@
 package dev.gangway.coordinator.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupPlanner {
     /** What a placement optimizes. */
     public enum Goal {
-        /** The shortest stall after a failure: nothing moves between survivors, and lost key groups scatter. */
+        /** The shortest stall after a failure: nothing moves between survivors, and lost key groups go to their standbys. */
         FAST_RESTORE,
         /** Even load. */
         BALANCE
@@ -112,57 +115,48 @@ public final class GroupPlanner {
     }
 
     private TaskGroup buildGroup(Draft draft) {
-        List<TaskGroup.Member> members = new ArrayList<>();
-        List<int[]> taskCountsByMember = new ArrayList<>();
+        Map<TaskGroup.Member, int[]> taskCountsByMember = new LinkedHashMap<>();
         for (int worker = 0; worker < workers.size(); worker++) {
             WorkerSlots slots = workers.get(worker);
             for (int loop = 0; loop < slots.loopAddresses().size(); loop++) {
                 int[] taskCounts = draft.layout().getTaskCounts(worker, loop);
                 if (Arrays.stream(taskCounts).sum() > 0) {
-                    members.add(new TaskGroup.Member(
-                            slots.id(),
-                            slots.incarnation(),
-                            loop,
-                            slots.loopAddresses().get(loop)));
-                    taskCountsByMember.add(taskCounts);
+                    taskCountsByMember.put(
+                            new TaskGroup.Member(
+                                    slots.id(),
+                                    slots.incarnation(),
+                                    loop,
+                                    slots.loopAddresses().get(loop)),
+                            taskCounts);
                 }
             }
         }
-        Map<TaskGroup.Member, Integer> memberIndexes = new HashMap<>();
-        members.forEach(member -> memberIndexes.put(member, memberIndexes.size()));
+        PreviousGroup previous = new PreviousGroup(draft.job(), List.copyOf(taskCountsByMember.keySet()));
+        List<TaskGroup.Member> members = previous.getOrderedMembers();
+        StandbyAssigner standbyAssigner = new StandbyAssigner(members.stream()
+                .map(member -> workers.get(requireNonNull(workerIndexes.get(member.workerId()))))
+                .toList());
         List<TaskGroup.Stage> stages = new ArrayList<>();
         int[] restoreCounts = new int[members.size()];
         for (int stageId : listStageIds(draft.job())) {
             int stage = stages.size();
-            int[] taskCounts = taskCountsByMember.stream()
+            int[] taskCounts = members.stream()
+                    .map(taskCountsByMember::get)
                     .mapToInt(counts -> counts[stage])
                     .toArray();
-            KeyGroupAssigner assigner =
-                    new KeyGroupAssigner(taskCounts, findPreviousOwners(draft.job(), stageId, memberIndexes));
-            // A source has no state to restore.
-            int[] owners = goal == Goal.BALANCE || stageId == TaskGroup.SOURCE_STAGE_ID
-                    ? assigner.assignBalanced()
-                    : assigner.assignScattered(restoreCounts);
-            stages.add(new TaskGroup.Stage(stageId, toList(taskCounts), toList(owners)));
+            int[] previousOwners = previous.findMembers(stageId, TaskGroup.Stage::owners);
+            int[] previousStandbys = previous.findMembers(stageId, TaskGroup.Stage::standbys);
+            KeyGroupAssigner assigner = new KeyGroupAssigner(taskCounts, previousOwners);
+            boolean stateless = stageId == TaskGroup.SOURCE_STAGE_ID;
+            int[] owners = goal == Goal.BALANCE || stateless
+                    ? assigner.assignBalanced(previousStandbys)
+                    : assigner.assignScattered(previousStandbys, restoreCounts);
+            int[] standbys = stateless
+                    ? new int[0]
+                    : standbyAssigner.assignStandbys(taskCounts, owners, List.of(previousStandbys, previousOwners));
+            stages.add(new TaskGroup.Stage(stageId, toList(taskCounts), toList(owners), toList(standbys)));
         }
-        return new TaskGroup(draft.parallelism(), List.copyOf(members), List.copyOf(stages));
-    }
-
-    private static int[] findPreviousOwners(Job job, int stageId, Map<TaskGroup.Member, Integer> memberIndexes) {
-        int[] owners = new int
-                [stageId == TaskGroup.SOURCE_STAGE_ID
-                        ? job.definition().inputPartitionCount()
-                        : job.spec().maxParallelism()];
-        Arrays.fill(owners, KeyGroupAssigner.NO_OWNER);
-        TaskGroup previous = job.attempt().group();
-        TaskGroup.Stage stage = previous == null ? null : previous.findStage(stageId);
-        if (previous != null && stage != null) {
-            int[] newIndexes = previous.members().stream()
-                    .mapToInt(member -> memberIndexes.getOrDefault(member, KeyGroupAssigner.NO_OWNER))
-                    .toArray();
-            Arrays.setAll(owners, keyGroup -> newIndexes[stage.owners().get(keyGroup)]);
-        }
-        return owners;
+        return new TaskGroup(draft.parallelism(), members, List.copyOf(stages));
     }
 
     private static List<Integer> listStageIds(Job job) {

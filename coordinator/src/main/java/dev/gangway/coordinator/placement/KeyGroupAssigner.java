@@ -31,8 +31,11 @@ final class KeyGroupAssigner {
         }
     }
 
-    /** Gives every member its fair share, rounded up or down, and moves as few key groups as that takes. */
-    int[] assignBalanced() {
+    /**
+     * Gives every member its fair share, rounded up or down, and moves as few key groups as that takes. A key group that
+     * moves goes to its standby if that is below its share.
+     */
+    int[] assignBalanced(int[] standbys) {
         if (unownedCount == owners.length) {
             return assignContiguousRanges();
         }
@@ -42,6 +45,13 @@ final class KeyGroupAssigner {
             if (owner != NO_OWNER && ownedCounts[owner] > quotas[owner]) {
                 ownedCounts[owner]--;
                 owners[keyGroup] = NO_OWNER;
+            }
+        }
+        for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
+            int standby = standbys[keyGroup];
+            if (owners[keyGroup] == NO_OWNER && standby != NO_OWNER && ownedCounts[standby] < quotas[standby]) {
+                owners[keyGroup] = standby;
+                ownedCounts[standby]++;
             }
         }
         int member = 0;
@@ -58,14 +68,23 @@ final class KeyGroupAssigner {
     }
 
     /**
-     * Moves only the key groups that have lost their owner, to as many members as possible, so that they are restored in
-     * parallel. After the loss of more than a third of them, every member restores anyway, and balance comes first.
+     * Moves only the key groups that have lost their owner: to their standbys, or else to as many members as possible, so
+     * that they are restored in parallel. After the loss of more than a third of them, balance comes first, since it
+     * decides whether the survivors have enough memory.
      *
      * @param restoreCounts the key groups that each member restores in all stages; updated
      */
-    int[] assignScattered(int[] restoreCounts) {
+    int[] assignScattered(int[] standbys, int[] restoreCounts) {
         if (3 * unownedCount > owners.length) {
-            return assignBalanced();
+            return assignBalanced(standbys);
+        }
+        for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
+            int standby = standbys[keyGroup];
+            if (owners[keyGroup] == NO_OWNER && standby != NO_OWNER && taskCounts[standby] > 0) {
+                owners[keyGroup] = standby;
+                ownedCounts[standby]++;
+                unownedCount--;
+            }
         }
         int memberCount =
                 (int) Arrays.stream(taskCounts).filter(count -> count > 0).count();

@@ -122,8 +122,9 @@ public final class MovePlanner {
         Map<Long, TaskGroup> targets =
                 GroupPlanner.planGroups(workers, metadata.getJobs(), allocation, GroupPlanner.Goal.BALANCE);
         targets.entrySet()
-                .removeIf(entry ->
-                        entry.getValue().equals(metadata.getJob(entry.getKey()).findActiveGroup()));
+                .removeIf(entry -> entry.getValue()
+                        .hasSamePlacement(
+                                requireNonNull(metadata.getJob(entry.getKey()).findActiveGroup())));
         Map<Long, TaskGroup> currentTargets = new TreeMap<>();
         movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
         if (!targets.equals(currentTargets)) {

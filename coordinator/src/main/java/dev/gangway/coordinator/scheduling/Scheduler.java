@@ -119,6 +119,7 @@ public final class Scheduler {
 
     private List<Change> reassignSlots(
             Metadata metadata, List<WorkerSlots> workers, Map<Long, Trigger> triggers, GroupPlanner.Goal goal) {
+        long decisionMs = clock.getWallClockMs();
         Map<Long, Integer> parallelisms = WorkerPool.allocateSlots(metadata, workers);
         parallelisms.entrySet().removeIf(entry -> {
             TaskGroup group = metadata.getJob(entry.getKey()).findActiveGroup();
@@ -128,7 +129,7 @@ public final class Scheduler {
         List<Change> changes = new ArrayList<>();
         for (long jobId : parallelisms.keySet()) {
             Trigger trigger = triggers.getOrDefault(jobId, new Trigger(null, "another job needs its slots", true));
-            changes.add(buildAttempt(metadata.getJob(jobId), groups.get(jobId), trigger, clock.getWallClockMs()));
+            changes.add(buildAttempt(metadata.getJob(jobId), groups.get(jobId), trigger, decisionMs));
         }
         return changes;
     }

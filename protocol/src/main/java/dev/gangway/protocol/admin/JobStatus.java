@@ -53,12 +53,18 @@ public record JobStatus(
      *
      * @param node the node that caused it, if any
      * @param stallMs from the last commit before the restart to the first one after it; null until then
+     * @param phases null until the restart is complete
      */
     public record Restart(
             long timeMs,
             @Nullable String node,
             String cause,
-            @Nullable Long stallMs) {}
+            @Nullable Long stallMs,
+            @Nullable RestartPhases phases) {
+        public Restart(long timeMs, @Nullable String node, String cause, @Nullable Long stallMs) {
+            this(timeMs, node, cause, stallMs, null);
+        }
+    }
 
     /**
      * The input partition with the smallest watermark.

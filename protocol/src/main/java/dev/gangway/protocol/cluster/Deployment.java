@@ -27,6 +27,7 @@ public record Deployment(
         long topologyVersion,
         CommittedEpoch base) {
     public static final int NO_TOPIC = -1;
+    public static final int NO_MEMBER = -1;
 
     public Stage findStage(int stageId) {
         return stages.stream()
@@ -44,9 +45,15 @@ public record Deployment(
      * @param outputTopicId or {@link #NO_TOPIC}
      * @param historyStart the committed watermark when an update added the stage, otherwise {@link Watermarks#MIN}. The
      *     stage emits only windows that start at or after it
+     * @param standbyMembers for each key group, the member that takes it over if its owner fails, or {@link #NO_MEMBER}
      */
     public record Stage(
-            int stageId, int outputTopicId, int changelogTopicId, long historyStart, int[] keyGroupOwners) {}
+            int stageId,
+            int outputTopicId,
+            int changelogTopicId,
+            long historyStart,
+            int[] keyGroupOwners,
+            int[] standbyMembers) {}
 
     /**
      * A committed epoch: every record with an effective time below {@code watermark} is processed, and no other.

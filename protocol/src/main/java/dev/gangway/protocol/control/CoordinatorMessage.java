@@ -24,7 +24,8 @@ public sealed interface CoordinatorMessage {
                     CloseEpoch.class,
                     Abort.class,
                     Preload.class,
-                    Reply.class));
+                    Reply.class,
+                    WarmUp.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -63,8 +64,8 @@ public sealed interface CoordinatorMessage {
     record Abort(long attempt, boolean keepState) implements CoordinatorMessage {}
 
     /**
-     * Makes the worker follow the committed changelog of key groups that it does not own, before a planned move or as a
-     * standby. Replaces the job's earlier preload; one with no key groups ends it.
+     * Makes the worker follow the committed changelog of key groups that it does not own, before a planned move.
+     * Replaces the job's earlier preload; one with no key groups ends it.
      *
      * @param deployment the running attempt
      */
@@ -72,6 +73,9 @@ public sealed interface CoordinatorMessage {
             implements CoordinatorMessage {}
 
     record PreloadedKeyGroup(int loopIndex, int stageId, int keyGroup) {}
+
+    /** Makes a spare worker run a sample of the job's input and discard the results, so that its code is compiled. */
+    record WarmUp(Deployment deployment) implements CoordinatorMessage {}
 
     /**
      * Answers a request of a log node.

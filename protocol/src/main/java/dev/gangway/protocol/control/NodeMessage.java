@@ -28,7 +28,8 @@ public sealed interface NodeMessage {
                     FetchOffsets.class,
                     DeleteTopic.class,
                     StoreMembership.class,
-                    Reconnecting.class));
+                    Reconnecting.class,
+                    Restored.class));
 
     /**
      * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
@@ -104,6 +105,9 @@ public sealed interface NodeMessage {
 
     /** All members of this worker are ready for {@link CoordinatorMessage.Start}. No task has run. */
     record Prepared(long attempt) implements AttemptReport {}
+
+    /** One member has read the ids that it lacked from the changelog. Only the restart's timings depend on it. */
+    record Restored(long attempt) implements AttemptReport {}
 
     /**
      * The member's rows and changelog blocks of {@code epoch}, and of all earlier epochs, are durable. After a new

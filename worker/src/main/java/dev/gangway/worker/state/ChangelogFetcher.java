@@ -1,21 +1,29 @@
 package dev.gangway.worker.state;
 
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** Applies committed changelog batches to replicas, for a restore or a preload. */
+/** Applies committed changelog batches to replicas, for a restore or a copy. */
 public final class ChangelogFetcher {
-    private static final int MAX_FETCH_BYTES = 1 << 20;
+    private static final int RESTORE_FETCH_BYTES = 1 << 20;
 
+    /** A copy shares its loop with running tasks, which wait while a response is applied. */
+    private static final int COPY_FETCH_BYTES = 128 << 10;
+
+    private final EventLoop loop;
     private final LogClient log;
     private final Deployment deployment;
-    private byte[] batch = new byte[0];
+    private boolean closed;
 
     public enum Result {
         /** More batches follow. */
@@ -25,18 +33,72 @@ public final class ChangelogFetcher {
         DELETED
     }
 
-    public ChangelogFetcher(LogClient log, Deployment deployment) {
+    public ChangelogFetcher(EventLoop loop, LogClient log, Deployment deployment) {
+        this.loop = loop;
         this.log = log;
         this.deployment = deployment;
     }
 
-    /**
-     * Applies the next batches, up to {@code maxTimestamp}. The log first waits until {@code epoch} is visible.
-     */
+    /** Applies the next batches, up to {@code maxTimestamp}. The log first waits until {@code epoch} is visible. */
     public void fetchBatches(KeyGroupReplica replica, long epoch, long maxTimestamp, Consumer<Result> callback) {
-        int topicId = deployment.findStage(replica.getId().stageId()).changelogTopicId();
-        int partition = replica.getId().keyGroup();
-        int shardId = log.getTopic(topicId).findShardId(partition);
+        requestBatches(
+                replica.getId(),
+                epoch,
+                replica.getAppliedThrough(),
+                maxTimestamp,
+                RESTORE_FETCH_BYTES,
+                batches -> callback.accept(batches.applyTo(replica)));
+    }
+
+    /**
+     * Applies every batch that the deployment's base epoch commits. The log reads each response while the previous one is
+     * applied. {@code callback} runs after each response.
+     */
+    public void restoreReplica(KeyGroupReplica replica, Consumer<Result> callback) {
+        restoreAfter(replica, replica.getAppliedThrough(), callback);
+    }
+
+    /** Reads a few of the committed batches that a copy lacks. */
+    void fetchCopyBatches(KeyGroupReplica replica, Consumer<Batches> callback) {
+        requestBatches(
+                replica.getId(),
+                deployment.base().epoch(),
+                replica.getAppliedThrough(),
+                Watermarks.MAX,
+                COPY_FETCH_BYTES,
+                callback);
+    }
+
+    public void close() {
+        closed = true;
+        log.cancelRequests(this);
+    }
+
+    private void restoreAfter(KeyGroupReplica replica, long afterTimestamp, Consumer<Result> callback) {
+        Deployment.CommittedEpoch base = deployment.base();
+        requestBatches(
+                replica.getId(), base.epoch(), afterTimestamp, base.watermark(), RESTORE_FETCH_BYTES, batches -> {
+                    if (batches.result() == Result.PARTIAL) {
+                        restoreAfter(replica, batches.getLastTimestamp(), callback);
+                    }
+                    // Tasks run in order, so the request is flushed first, and the responses are applied in order.
+                    loop.execute(() -> {
+                        if (!closed) {
+                            callback.accept(batches.applyTo(replica));
+                        }
+                    });
+                });
+    }
+
+    private void requestBatches(
+            KeyGroupId id,
+            long epoch,
+            long afterTimestamp,
+            long maxTimestamp,
+            int maxBytes,
+            Consumer<Batches> callback) {
+        int topicId = deployment.findStage(id.stageId()).changelogTopicId();
+        int shardId = log.getTopic(topicId).findShardId(id.keyGroup());
         log.submit(
                 this,
                 shardId,
@@ -44,42 +106,45 @@ public final class ChangelogFetcher {
                         requestId,
                         shardId,
                         topicId,
-                        partition,
+                        id.keyGroup(),
                         deployment.attempt(),
                         epoch,
-                        replica.getAppliedThrough(),
-                        MAX_FETCH_BYTES),
+                        afterTimestamp,
+                        maxBytes),
                 Unpooled.EMPTY_BUFFER,
                 (response, payload) -> {
                     if (response instanceof LogResponse.Changelog changelog) {
-                        boolean reachedMax = applyBatches(replica, payload, maxTimestamp);
-                        callback.accept(reachedMax || changelog.complete() ? Result.COMPLETE : Result.PARTIAL);
+                        callback.accept(readBatches(payload, maxTimestamp, changelog.complete()));
                     } else if (response instanceof LogResponse.Failure failure
                             && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
-                        callback.accept(Result.DELETED);
+                        callback.accept(new Batches(List.of(), Result.DELETED));
                     }
                 });
     }
 
-    public void close() {
-        log.cancelRequests(this);
-    }
-
-    /** Returns whether a batch was beyond {@code maxTimestamp}. */
-    private boolean applyBatches(KeyGroupReplica replica, ByteBuf payload, long maxTimestamp) {
+    private static Batches readBatches(ByteBuf payload, long maxTimestamp, boolean complete) {
+        List<byte[]> batches = new ArrayList<>();
         while (payload.isReadable()) {
             int index = payload.readerIndex();
-            long timestamp = payload.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
-            if (timestamp > maxTimestamp) {
-                return true;
+            if (payload.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET) > maxTimestamp) {
+                return new Batches(batches, Result.COMPLETE);
             }
-            int size = RecordBatches.getSize(payload, index);
-            if (batch.length < size) {
-                batch = new byte[2 * size];
-            }
-            payload.readBytes(batch, 0, size);
-            replica.applyBatch(batch, size, timestamp);
+            byte[] batch = new byte[RecordBatches.getSize(payload, index)];
+            payload.readBytes(batch);
+            batches.add(batch);
         }
-        return false;
+        return new Batches(batches, complete ? Result.COMPLETE : Result.PARTIAL);
+    }
+
+    /** The batches of one response. */
+    record Batches(List<byte[]> batches, Result result) {
+        Result applyTo(KeyGroupReplica replica) {
+            batches.forEach(replica::applyBatch);
+            return result;
+        }
+
+        long getLastTimestamp() {
+            return KeyGroupReplica.getTimestamp(batches.get(batches.size() - 1));
+        }
     }
 }

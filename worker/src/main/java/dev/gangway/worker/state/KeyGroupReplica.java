@@ -3,6 +3,8 @@ package dev.gangway.worker.state;
 import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
+import java.nio.ByteBuffer;
 
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
@@ -32,6 +34,11 @@ public abstract class KeyGroupReplica {
     /** Brings a replica that writes no rows up to date with what it has applied. */
     abstract void followAppliedBatches();
 
+    /** The watermark up to which a changelog batch completes the state. */
+    public static long getTimestamp(byte[] batch) {
+        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
+    }
+
     public KeyGroupId getId() {
         return id;
     }
@@ -41,9 +48,10 @@ public abstract class KeyGroupReplica {
     }
 
     /** Ignores a batch that the state already holds. */
-    public void applyBatch(byte[] batch, int length, long timestamp) {
+    public void applyBatch(byte[] batch) {
+        long timestamp = getTimestamp(batch);
         if (timestamp > appliedThrough) {
-            getState().applyChangelog(batch, 0, length);
+            getState().applyChangelog(batch, 0, batch.length);
             appliedThrough = timestamp;
         }
     }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas of one job on one data loop: those that the current attempt owns, and those that are preloaded. */
+/** The replicas of one job on one data loop: those that the current attempt owns, and copies of others. */
 public final class ReplicaStore {
     private final Map<KeyGroupId, KeyGroupReplica> replicas = new LinkedHashMap<>();
     private Set<KeyGroupId> ownedIds = new HashSet<>();
@@ -18,9 +18,9 @@ public final class ReplicaStore {
 
     /**
      * Returns the replicas that {@code memberIndex} owns, each at or behind the deployment's base epoch. It reuses what is
-     * in memory, and drops the rest unless it is in {@code preloadedIds}.
+     * in memory, and drops the rest unless it is in {@code copyIds}.
      */
-    public List<KeyGroupReplica> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> preloadedIds) {
+    public List<KeyGroupReplica> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
         adoptSpec(deployment.spec());
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions());
@@ -37,7 +37,15 @@ public final class ReplicaStore {
             }
         }
         ownedIds = new HashSet<>(owned.stream().map(KeyGroupReplica::getId).toList());
-        dropUnusedReplicas(preloadedIds);
+        retainCopies(copyIds);
+        // An attempt that has ended may have left uncommitted entries in a former owner.
+        for (KeyGroupReplica replica : List.copyOf(replicas.values())) {
+            if (!isOwned(replica.getId())
+                    && !replica.isCommitted()
+                    && !replica.undoTo(deployment.base(), deployment.base().watermark(), deployment.attempt())) {
+                dropCopy(replica.getId());
+            }
+        }
         return owned;
     }
 
@@ -52,29 +60,43 @@ public final class ReplicaStore {
                 .sum();
     }
 
-    /** Returns a replica with committed content only for each of {@code ids} that is not owned, and drops all others. */
-    List<KeyGroupReplica> preloadReplicas(Deployment deployment, List<KeyGroupId> ids) {
+    public boolean isOwned(KeyGroupId id) {
+        return ownedIds.contains(id);
+    }
+
+    public boolean hasReplica(KeyGroupId id) {
+        return replicas.containsKey(id);
+    }
+
+    /** The mean size of the stage's owned replicas, which predicts the size of a copy; 0 if there are none. */
+    public long estimateReplicaBytes(int stageId) {
+        return (long) replicas.values().stream()
+                .filter(replica -> replica.getId().stageId() == stageId && isOwned(replica.getId()))
+                .mapToLong(replica -> replica.getState().getMemoryBytes())
+                .average()
+                .orElse(0);
+    }
+
+    /**
+     * Returns the copy of a key group that is not owned. It has committed content only.
+     *
+     * @param watermark a committed watermark; a new copy skips what no output after it depends on
+     */
+    public KeyGroupReplica openCopy(Deployment deployment, KeyGroupId id, long watermark) {
         adoptSpec(deployment.spec());
-        dropUnusedReplicas(new HashSet<>(ids));
-        List<KeyGroupReplica> preloaded = new ArrayList<>();
-        for (KeyGroupId id : ids) {
-            if (!ownedIds.contains(id)) {
-                KeyGroupReplica replica = replicas.get(id);
-                preloaded.add(
-                        replica != null && replica.isCommitted()
-                                ? replica
-                                : resetReplica(deployment, id, deployment.base().watermark()));
-            }
+        KeyGroupReplica replica = replicas.get(id);
+        return replica != null && replica.isCommitted() ? replica : createReplica(deployment, id, watermark);
+    }
+
+    public void dropCopy(KeyGroupId id) {
+        if (!isOwned(id)) {
+            replicas.remove(id);
         }
-        return preloaded;
     }
 
-    void dropReplica(KeyGroupId id) {
-        replicas.remove(id);
-    }
-
-    public void dropUnusedReplicas(Set<KeyGroupId> preloadedIds) {
-        replicas.keySet().removeIf(id -> !ownedIds.contains(id) && !preloadedIds.contains(id));
+    /** Drops every replica that is neither owned nor in {@code copyIds}. */
+    public void retainCopies(Set<KeyGroupId> copyIds) {
+        replicas.keySet().removeIf(id -> !isOwned(id) && !copyIds.contains(id));
     }
 
     /** State objects are built for one set of stages, so an update that changes them restores from the changelog. */
@@ -87,16 +109,20 @@ public final class ReplicaStore {
 
     private KeyGroupReplica resetReplica(Deployment deployment, KeyGroupId id, long position) {
         KeyGroupReplica replica = replicas.get(id);
-        if (replica == null || !replica.undoTo(deployment.base(), position, deployment.attempt())) {
-            replica = id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
-                    ? new DeduplicateReplica(id, deployment.spec())
-                    : new WindowReplica(
-                            id,
-                            deployment.spec(),
-                            deployment.findStage(id.stageId()).historyStart());
-            replica.startAt(position, deployment.attempt());
-            replicas.put(id, replica);
-        }
+        return replica != null && replica.undoTo(deployment.base(), position, deployment.attempt())
+                ? replica
+                : createReplica(deployment, id, position);
+    }
+
+    private KeyGroupReplica createReplica(Deployment deployment, KeyGroupId id, long position) {
+        KeyGroupReplica replica = id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                ? new DeduplicateReplica(id, deployment.spec())
+                : new WindowReplica(
+                        id,
+                        deployment.spec(),
+                        deployment.findStage(id.stageId()).historyStart());
+        replica.startAt(position, deployment.attempt());
+        replicas.put(id, replica);
         return replica;
     }
 }

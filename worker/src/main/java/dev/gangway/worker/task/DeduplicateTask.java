@@ -138,12 +138,14 @@ final class DeduplicateTask {
 
     private void restoreReplica(DeduplicateReplica replica) {
         Deployment.CommittedEpoch base = context.getDeployment().base();
-        changelog.fetchBatches(replica, base.epoch(), base.watermark(), result -> {
+        changelog.restoreReplica(replica, result -> {
             switch (result) {
-                case PARTIAL -> restoreReplica(replica);
+                case PARTIAL -> {}
                 case COMPLETE -> {
                     replica.markApplied(base.watermark());
-                    restoringCount--;
+                    if (--restoringCount == 0) {
+                        context.reportRestored();
+                    }
                 }
                 case DELETED -> context.failForDeletedChangelog(replica.getId());
             }

@@ -37,6 +37,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     /** How long tasks run before the loop polls its sockets and the other jobs. */
     private static final long POLL_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** The unread records of a partition above which the member has a backlog. */
+    private static final long MAX_STEADY_LAG = 10_000;
+
     private enum State {
         PREPARED,
         RUNNING,
@@ -60,6 +63,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     private State state = State.PREPARED;
     private boolean pollScheduled;
     private long lastProgressNs;
+    private long committedWatermark;
 
     /** {@code reports} receives the messages for the coordinator. */
     public GroupMember(
@@ -93,7 +97,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
                 budget.computeAppendBytes(),
                 this::schedulePoll,
                 this::failPermanently);
-        changelog = new ChangelogFetcher(services.log(), deployment);
+        changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
+        committedWatermark = deployment.base().watermark();
         stopwatch = new EpochStopwatch(services.loop());
         ledger = new EpochLedger(deployment, memberIndex, stopwatch);
         source = new SourceTask(this, stopwatch, budget.computeEpochBytes());
@@ -121,6 +126,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         source.closeEpoch(epoch);
         NodeMessage.EpochPrepared committed = ledger.commitEpoch(committedEpoch);
         if (committed != null) {
+            committedWatermark = committed.watermark();
             deduplicate.markCommitted(committed.watermark());
             windows.markCommitted(new Barrier(committed.epoch(), committed.watermark()), committed.emitPositions());
         }
@@ -139,6 +145,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
 
     public boolean isRunning() {
         return state == State.RUNNING;
+    }
+
+    /** Whether the member restores ids or drains a backlog, and so has no time for standby copies. */
+    public boolean isCatchingUp() {
+        return deduplicate.isRestoring()
+                || source.getPartitions().stream().anyMatch(partition -> partition.getLag() > MAX_STEADY_LAG);
+    }
+
+    public long getCommittedWatermark() {
+        return committedWatermark;
     }
 
     /** The memory of this attempt alone, without the replicas. */
@@ -197,6 +213,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         String peer = deployment.members().get(peerIndex).workerId();
         failAttempt(new NodeMessage.AttemptFailed(
                 deployment.attempt(), "the connection to " + peer + " closed", peer, false));
+    }
+
+    @Override
+    public void reportRestored() {
+        reports.accept(new NodeMessage.Restored(deployment.attempt()));
     }
 
     @Override

@@ -24,6 +24,9 @@ interface TaskContext {
     /** Reports progress, and has the tasks polled soon. */
     void schedulePoll();
 
+    /** Tells the coordinator that the retained ids are restored. */
+    void reportRestored();
+
     /** Ends the attempt because a restart could not succeed either. */
     void failPermanently(String reason);
 

@@ -1,12 +1,12 @@
 package dev.gangway.worker.task;
 
+import static dev.gangway.worker.state.KeyGroupReplica.getTimestamp;
+
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.window.WindowInput;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.WindowReplica;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
@@ -124,8 +124,7 @@ final class WindowFeed {
                 replica.markApplied(inputWatermark);
                 return;
             } else {
-                byte[] batch = removeBatch();
-                replica.applyBatch(batch, batch.length, getTimestamp(batch));
+                replica.applyBatch(removeBatch());
             }
         }
     }
@@ -149,9 +148,5 @@ final class WindowFeed {
         byte[] batch = queue.remove();
         queuedBytes -= batch.length;
         return batch;
-    }
-
-    private static long getTimestamp(byte[] batch) {
-        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
     }
 }

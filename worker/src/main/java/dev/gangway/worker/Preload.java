@@ -1,0 +1,65 @@
+package dev.gangway.worker;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.worker.state.CopyFollower;
+import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.task.LoopServices;
+import java.util.List;
+
+/** The copies that one data loop loads before a planned move makes it their owner. */
+final class Preload implements CopyFollower.Policy {
+    /** The first pass may be long, so its first key groups are stale at its end. */
+    private static final int REQUIRED_PASS_COUNT = 2;
+
+    private final ReplicaStore store;
+    private final Deployment deployment;
+    private final Runnable completionListener;
+    private final CopyFollower follower;
+    private int passCount;
+
+    /** {@code ids} is not empty. {@code completionListener} runs once, when the move need not wait any longer. */
+    Preload(
+            LoopServices services,
+            ReplicaStore store,
+            Deployment deployment,
+            List<KeyGroupId> ids,
+            Runnable completionListener) {
+        this.store = store;
+        this.deployment = deployment;
+        this.completionListener = completionListener;
+        follower = new CopyFollower(services.loop(), services.log(), store, deployment, ids, this);
+        follower.start();
+    }
+
+    @Override
+    public KeyGroupReplica openCopy(KeyGroupId id) {
+        return store.openCopy(deployment, id, deployment.base().watermark());
+    }
+
+    @Override
+    public long computePauseNs(long workNs) {
+        return workNs;
+    }
+
+    @Override
+    public void onPassEnd() {
+        if (++passCount == REQUIRED_PASS_COUNT) {
+            completionListener.run();
+        }
+    }
+
+    /** Lets the move proceed without the copies. */
+    void abandon() {
+        close();
+        if (passCount < REQUIRED_PASS_COUNT) {
+            passCount = REQUIRED_PASS_COUNT;
+            completionListener.run();
+        }
+    }
+
+    void close() {
+        follower.close();
+    }
+}

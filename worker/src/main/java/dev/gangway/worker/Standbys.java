@@ -1,0 +1,95 @@
+package dev.gangway.worker;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.worker.state.CopyFollower;
+import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.task.GroupMember;
+import dev.gangway.worker.task.LoopServices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's standby copies. They only shorten a restart, so they use only the time and memory that tasks leave: the
+ * member that lacks a copy restores the key group from the changelog instead.
+ */
+final class Standbys implements CopyFollower.Policy {
+    /** Above this share of the memory limit, copies are dropped. */
+    static final double MAX_MEMORY_SHARE = 0.85;
+
+    /** A new copy must fit below this share, so that a dropped copy is not loaded again at once. */
+    private static final double ADMISSION_MEMORY_SHARE = 0.7;
+
+    /** New copies wait until the group has caught up after its restart. */
+    private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Loading takes at most a quarter of the loop's time. */
+    private static final int PAUSE_FACTOR = 3;
+
+    private final LoopServices services;
+    private final ReplicaStore store;
+    private final GroupMember member;
+
+    private final LongSupplier usedBytes;
+    private final long startNs;
+    private final CopyFollower follower;
+
+    /** {@code ids} is not empty. {@code usedBytes} is the memory of all jobs on the loop. */
+    Standbys(
+            LoopServices services,
+            ReplicaStore store,
+            GroupMember member,
+            List<KeyGroupId> ids,
+            LongSupplier usedBytes) {
+        this.services = services;
+        this.store = store;
+        this.member = member;
+
+        this.usedBytes = usedBytes;
+        startNs = services.loop().getNanoTime();
+        follower = new CopyFollower(services.loop(), services.log(), store, member.getDeployment(), ids, this);
+        follower.start();
+    }
+
+    /** The member's standby key groups, in stage order. */
+    static List<KeyGroupId> listKeyGroups(Deployment deployment, int memberIndex) {
+        List<KeyGroupId> ids = new ArrayList<>();
+        for (Deployment.Stage stage : deployment.stages()) {
+            for (int keyGroup = 0; keyGroup < stage.standbyMembers().length; keyGroup++) {
+                if (stage.standbyMembers()[keyGroup] == memberIndex) {
+                    ids.add(new KeyGroupId(stage.stageId(), keyGroup));
+                }
+            }
+        }
+        return ids;
+    }
+
+    @Override
+    public @Nullable KeyGroupReplica openCopy(KeyGroupId id) {
+        return member.isRunning() && !member.isCatchingUp() && (store.hasReplica(id) || canAddCopy(id))
+                ? store.openCopy(member.getDeployment(), id, member.getCommittedWatermark())
+                : null;
+    }
+
+    @Override
+    public long computePauseNs(long workNs) {
+        return PAUSE_FACTOR * workNs;
+    }
+
+    @Override
+    public void onPassEnd() {}
+
+    void close() {
+        follower.close();
+    }
+
+    private boolean canAddCopy(KeyGroupId id) {
+        return services.loop().getNanoTime() - startNs >= LOAD_DELAY_NS
+                && (double) (usedBytes.getAsLong() + store.estimateReplicaBytes(id.stageId()))
+                        <= ADMISSION_MEMORY_SHARE * (double) services.memoryLimitBytes();
+    }
+}

@@ -1,0 +1,93 @@
+package dev.gangway.worker.state;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.log.LogClient;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads one
+ * key group at a time, in small responses, and pauses after each, so that the loop's tasks keep their latency.
+ */
+public final class CopyFollower {
+    /** Bounds what a copy lacks when it takes over. */
+    private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
+    private final ReplicaStore store;
+    private final ChangelogFetcher changelog;
+    private final List<KeyGroupId> ids;
+    private final Policy policy;
+    private EventLoop.@Nullable Timer timer;
+    private int nextIndex;
+
+    /** What distinguishes the kinds of copies. */
+    public interface Policy {
+        /** Returns the copy to update now, or null to skip the key group in this pass. */
+        @Nullable
+        KeyGroupReplica openCopy(KeyGroupId id);
+
+        /** How long to pause after {@code workNs} spent on one response. */
+        long computePauseNs(long workNs);
+
+        /** Runs when each key group has reached the end of its changelog or was skipped. */
+        void onPassEnd();
+    }
+
+    public CopyFollower(
+            EventLoop loop,
+            LogClient log,
+            ReplicaStore store,
+            Deployment deployment,
+            List<KeyGroupId> ids,
+            Policy policy) {
+        this.loop = loop;
+        this.store = store;
+        this.ids = ids;
+        this.policy = policy;
+        changelog = new ChangelogFetcher(loop, log, deployment);
+    }
+
+    /** Requires at least one key group. */
+    public void start() {
+        timer = loop.schedule(PASS_INTERVAL_NS / ids.size(), this::fetchBatches);
+    }
+
+    public void close() {
+        changelog.close();
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
+    private void fetchBatches() {
+        KeyGroupReplica replica = policy.openCopy(ids.get(nextIndex));
+        if (replica == null) {
+            moveToNextKeyGroup();
+            return;
+        }
+        changelog.fetchCopyBatches(replica, batches -> {
+            long startNs = loop.getNanoTime();
+            ChangelogFetcher.Result result = batches.applyTo(replica);
+            replica.followAppliedBatches();
+            if (result == ChangelogFetcher.Result.PARTIAL) {
+                timer = loop.schedule(policy.computePauseNs(loop.getNanoTime() - startNs), this::fetchBatches);
+                return;
+            }
+            if (result == ChangelogFetcher.Result.DELETED) {
+                store.dropCopy(replica.getId());
+            }
+            moveToNextKeyGroup();
+        });
+    }
+
+    private void moveToNextKeyGroup() {
+        nextIndex = (nextIndex + 1) % ids.size();
+        start();
+        if (nextIndex == 0) {
+            policy.onPassEnd();
+        }
+    }
+}
