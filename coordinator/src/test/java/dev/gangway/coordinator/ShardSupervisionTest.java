@@ -75,6 +75,28 @@ class ShardSupervisionTest {
     }
 
     @Test
+    void sharedDiskThatStallsEachNodeInTurnChangesNoLeader() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.logNodes.get("log-0").stalledMs = 2_000;
+        for (int step = 0; step < 40; step++) {
+            cluster.logNodes.get("log-1").stalledMs = step % 2 == 0 ? 400 : 0;
+            cluster.logNodes.get("log-2").stalledMs = step % 3 == 0 ? 400 : 0;
+            cluster.runForMs(400);
+        }
+        assertThat(listShards(cluster)).allMatch(shard -> shard.leaderEpoch() == 1);
+    }
+
+    @Test
+    void logThatIsSlowForAllWorkersExcludesNoNode() {
+        SimulatedCluster cluster = startJob(3);
+        cluster.workers.keySet().forEach(id -> cluster.behavior.unreachableLogNodes.put(id, cluster.logNodes.keySet()));
+        cluster.runForMs(12_000);
+        cluster.behavior.unreachableLogNodes.clear();
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+        assertThat(listShards(cluster)).allMatch(shard -> shard.leaderEpoch() == 1);
+    }
+
+    @Test
     void leaderThatAWorkerCannotReachIsReplacedWithoutARestart() {
         SimulatedCluster cluster = startJob(3);
         cluster.behavior.unreachableLogNodes.put("worker-0", Set.of("log-1"));

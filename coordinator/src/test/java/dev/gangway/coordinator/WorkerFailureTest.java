@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,13 @@ class WorkerFailureTest {
             assertThat(restart.node()).isEqualTo("worker-3");
             assertThat(restart.cause()).contains("closed its connection");
             assertThat(restart.stallMs()).isBetween(1L, 100L);
+            RestartPhases phases = restart.phases();
+            assertThat(phases.detectionMs()
+                            + phases.planningMs()
+                            + phases.prepareMs()
+                            + phases.restoreMs()
+                            + phases.firstCommitMs())
+                    .isEqualTo(restart.stallMs());
         });
         Deployment deployment = cluster.checker.getLastDeployment("job");
         assertThat(deployment.base().checkpoints()).hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
@@ -158,6 +166,18 @@ class WorkerFailureTest {
         cluster.runForMs(90_000);
         // It was tried once more: one planned move and one restart.
         cluster.waitUntilRunning("job", status -> status.restartCount() == 3, 1);
+    }
+
+    @Test
+    void stallTimeoutGrowsWithTheStallsThatTheAttemptHasSurvived() {
+        SimulatedCluster cluster = startJob(4, 4);
+        for (long stallMs : new long[] {1_500, 4_000, 8_000}) {
+            cluster.behavior.hungWorker = "worker-" + stallMs % 3;
+            cluster.runForMs(stallMs);
+            cluster.behavior.hungWorker = null;
+            cluster.runForMs(500);
+        }
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
     }
 
     @Test

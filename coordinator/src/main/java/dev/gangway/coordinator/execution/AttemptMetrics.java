@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.execution;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.clock.RecentMaximum;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Aggregates the measurements of the members of one attempt, and measures its commits. */
 public final class AttemptMetrics {
     private static final double NS_PER_MS = 1e6;
+    private static final long RECENT_PERIOD_MS = 10_000;
 
     /** A member's last measurements, and their rates since the ones before. */
     private record Sample(
@@ -35,6 +37,7 @@ public final class AttemptMetrics {
     private final RecentSamples commitLatenciesNs = new RecentSamples();
     private final RecentSamples outputLatenciesMs = new RecentSamples();
     private final RecentSamples lastReporters = new RecentSamples();
+    private final RecentMaximum recentCommitLatenciesMs;
     private long emittedWatermark = Watermarks.MIN;
     private long lastCommitLatencyNs;
 
@@ -42,6 +45,7 @@ public final class AttemptMetrics {
         this.pacer = pacer;
         this.clock = clock;
         this.deployment = deployment;
+        recentCommitLatenciesMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
     }
 
     public JobMetrics summarize(Job job) {
@@ -100,6 +104,10 @@ public final class AttemptMetrics {
         return sample == null ? 0 : sample.busyRatio();
     }
 
+    long getRecentMaxCommitLatencyMs() {
+        return recentCommitLatenciesMs.getMaximum();
+    }
+
     long getLastCommitLatencyMs() {
         return TimeUnit.NANOSECONDS.toMillis(lastCommitLatencyNs);
     }
@@ -144,6 +152,7 @@ public final class AttemptMetrics {
             lastCommitLatencyNs = clock.getNanoTime() - closeTimeNs;
             commitLatenciesNs.add(lastCommitLatencyNs);
             pacer.recordCommit(lastCommitLatencyNs);
+            recentCommitLatenciesMs.addValue(getLastCommitLatencyMs());
         }
         committed.clear();
         Map<Long, Long> reported = reportTimesNs.headMap(job.committed().epoch(), true);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the live node that blocks or slows an attempt, from what its members say they wait for.
  *
  * <p>Every member soon waits for a blocked one, so the culprit is a member that waits for nobody, or else the worker that
- * the most members wait for. Nothing is blamed while the log or this coordinator is the cause.
+ * the most members wait for. Nothing is blamed while the log or this coordinator is the cause. Only an outlier
+ * is blamed: on overloaded hosts all timeouts grow with the delays that the attempt has recently survived.
  */
 final class StallMonitor {
     static final long CHECK_INTERVAL_MS = 250;
@@ -35,6 +36,8 @@ final class StallMonitor {
     private static final long RESTORE_TIMEOUT_MS = 60_000;
     private static final long LOG_WAIT_TIMEOUT_MS = 2_500;
     private static final long SHARD_STALL_MS = 500;
+    private static final int OUTLIER_FACTOR = 4;
+    private static final long MAX_OUTLIER_TIMEOUT_MS = 20_000;
     private static final long SLOW_COMMIT_MS = 200;
     private static final int SLOW_SAMPLE_COUNT = 40;
     private static final double SLOW_SAMPLE_SHARE = 0.7;
@@ -95,12 +98,12 @@ final class StallMonitor {
                             driver.getUnpreparedWorkers().iterator().next(),
                             "did not prepare within " + PREPARE_TIMEOUT_MS + " ms");
         }
-        List<MemberProgress> waitingForLog = progressByMember.values().stream()
-                .filter(progress -> progress.stalledMs() >= LOG_WAIT_TIMEOUT_MS
-                        && progress.waitingFor().stream().anyMatch(this::isLogNode))
-                .toList();
-        if (!waitingForLog.isEmpty()) {
-            return nowMs - logHealthySinceMs >= LOG_WAIT_TIMEOUT_MS ? blameLogWait(waitingForLog) : null;
+        long logTimeoutMs = Math.max(LOG_WAIT_TIMEOUT_MS, computeOutlierTimeoutMs());
+        if (!listLogWaiters(LOG_WAIT_TIMEOUT_MS).isEmpty()) {
+            return nowMs - logHealthySinceMs >= logTimeoutMs
+                            && !listLogWaiters(logTimeoutMs).isEmpty()
+                    ? blameLogWait(listLogWaiters(logTimeoutMs / OUTLIER_FACTOR), nowMs - lastProgressMs)
+                    : null;
         }
         long stallMs = nowMs - Math.max(lastProgressMs, logHealthySinceMs);
         if (stallMs >= findStallTimeoutMs()) {
@@ -122,7 +125,20 @@ final class StallMonitor {
             return RESTORE_TIMEOUT_MS;
         }
         long timeoutMs = completeEpoch < firstEpoch ? FIRST_EPOCH_TIMEOUT_MS : STALL_TIMEOUT_MS;
-        return Math.max(timeoutMs, 3 * membership.getTimeoutMs());
+        return Math.max(timeoutMs, computeOutlierTimeoutMs());
+    }
+
+    private long computeOutlierTimeoutMs() {
+        long usualDelayMs =
+                Math.max(membership.getTimeoutMs(), driver.getMetrics().getRecentMaxCommitLatencyMs());
+        return Math.min(MAX_OUTLIER_TIMEOUT_MS, OUTLIER_FACTOR * usualDelayMs);
+    }
+
+    private List<MemberProgress> listLogWaiters(long minWaitMs) {
+        return progressByMember.values().stream()
+                .filter(progress -> progress.stalledMs() >= minWaitMs
+                        && progress.waitingFor().stream().anyMatch(this::isLogNode))
+                .toList();
     }
 
     private boolean isLogHealthy() {
@@ -136,9 +152,10 @@ final class StallMonitor {
 
     /**
      * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker that
-     * then cannot reach the next leader either is itself the cause.
+     * then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
+     * the log is overloaded.
      */
-    private @Nullable AttemptFailure blameLogWait(List<MemberProgress> waiting) {
+    private @Nullable AttemptFailure blameLogWait(List<MemberProgress> waiting, long stallMs) {
         Tally logNodes = new Tally();
         Tally workers = new Tally();
         for (MemberProgress progress : waiting) {
@@ -156,7 +173,8 @@ final class StallMonitor {
         if (!leadersCanMove && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
             return blameWorker(requireNonNull(workers.findLeader()), "cannot reach log node " + logNodeId);
         }
-        if (!exclusions.isExcluded(logNodeId)) {
+        boolean outlier = logNodes.countNodes() == 1 || stallMs >= MAX_OUTLIER_TIMEOUT_MS;
+        if (outlier && membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId)) {
             exclusions.recordFault(
                     logNodeId, Exclusions.Fault.BLOCKING, "does not answer " + workers.countNodes() + " workers");
         }

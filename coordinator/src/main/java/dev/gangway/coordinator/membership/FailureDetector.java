@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.clock.RecentMaximum;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -25,25 +26,24 @@ final class FailureDetector {
     private static final long WARM_UP_TIMEOUT_PER_NODE_MS = 25;
 
     private final LeaderClock clock;
-    private long periodStartMs;
-    private long longestGapMs;
-    private long previousLongestGapMs;
+    private final RecentMaximum gapsMs;
 
     FailureDetector(LeaderClock clock) {
         this.clock = clock;
+        gapsMs = new RecentMaximum(clock, GAP_PERIOD_MS);
     }
 
     void recordMessage(Liveness liveness) {
         long nowMs = clock.getTimeMs();
         if (liveness.alive && liveness.lastHeardMs - IDLE_HEARTBEAT_INTERVAL_MS >= liveness.busySinceMs) {
-            longestGapMs = Math.max(longestGapMs, nowMs - liveness.lastHeardMs);
+            gapsMs.addValue(nowMs - liveness.lastHeardMs);
         }
         liveness.lastHeardMs = nowMs;
     }
 
     /** The timeout of a busy node that has warmed up. */
     long getTimeoutMs() {
-        long gapMs = Math.max(Math.max(longestGapMs, previousLongestGapMs), clock.getRecentPauseMs(GAP_PERIOD_MS));
+        long gapMs = Math.max(gapsMs.getMaximum(), clock.getRecentPauseMs(GAP_PERIOD_MS));
         return Math.min(MAX_ADAPTIVE_TIMEOUT_MS, Math.max(BASE_TIMEOUT_MS, GAP_FACTOR * gapMs));
     }
 
@@ -53,11 +53,7 @@ final class FailureDetector {
      */
     List<Session> findSilentSessions(Collection<Session> sessions) {
         long nowMs = clock.getTimeMs();
-        if (nowMs - periodStartMs >= GAP_PERIOD_MS) {
-            periodStartMs = nowMs;
-            previousLongestGapMs = longestGapMs;
-            longestGapMs = 0;
-        }
+
         long timeoutMs = getTimeoutMs();
         List<Session> silent = new ArrayList<>();
         boolean anyTimedOut = false;

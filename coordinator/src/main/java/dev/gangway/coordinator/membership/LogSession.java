@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.HashMap;
 import java.util.List;
@@ -9,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node's session, with its last heartbeat. */
 public final class LogSession extends Session {
+    private static final long SLOW_OPERATION_MS = 250;
+
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of());
+    private long lastHeartbeatMs;
+    private long lastSlowMs;
 
     LogSession(NodeConnection connection, NodeMessage.RegisterLogNode registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
         this.registration = registration;
+        lastHeartbeatMs = nowMs;
     }
 
     public NodeMessage.RegisterLogNode getRegistration() {
@@ -30,10 +36,25 @@ public final class LogSession extends Session {
         return reports.get(shardId);
     }
 
-    void recordHeartbeat(NodeMessage.LogHeartbeat newHeartbeat) {
+    /** When a healthy replica's operation, or a heartbeat, was last slow; a time of the leader's clock. */
+    public long getLastSlowMs() {
+        return lastSlowMs;
+    }
+
+    void recordHeartbeat(NodeMessage.LogHeartbeat newHeartbeat, long nowMs) {
+        if (nowMs - lastHeartbeatMs >= CoordinatorSession.HEARTBEAT_INTERVAL_MS + SLOW_OPERATION_MS
+                || newHeartbeat.shards().stream().anyMatch(LogSession::isSlow)) {
+            lastSlowMs = nowMs;
+        }
+        lastHeartbeatMs = nowMs;
         heartbeat = newHeartbeat;
         reports.clear();
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
+    }
+
+    private static boolean isSlow(ShardReport report) {
+        return report.stalledMs() >= SLOW_OPERATION_MS
+                && (report.state() == ShardReport.State.FOLLOWING || report.state() == ShardReport.State.LEADING);
     }
 
     @Override

@@ -223,7 +223,7 @@ public final class Membership {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
-            log.recordHeartbeat(heartbeat);
+            log.recordHeartbeat(heartbeat, liveness.lastHeardMs);
         }
         listener.onMessage(session, message);
     }

@@ -39,6 +39,7 @@ public final class ShardLeaderSupervisor {
     static final long STALLED_OPERATION_MS = 500;
     private static final long STALL_TIMEOUT_MS = 1_000;
     private static final long ELECTION_TIMEOUT_MS = 3_000;
+    private static final long MAX_ELECTION_TIMEOUT_MS = 10_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long STABLE_PERIOD_MS = 15_000;
     /** A leader change delays the watermark, so shards that return to their preferred leader do it together. */
@@ -117,8 +118,11 @@ public final class ShardLeaderSupervisor {
         if (health.listHealthyReplicas(shard).size() < ShardHealth.computeMajority(shard)) {
             times.lastWorkingMs = clock.getTimeMs();
         } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
+            // Only an outlier is replaced: its successor has not been slow during the stall.
+            boolean electionHangs = !serving && idleMs >= MAX_ELECTION_TIMEOUT_MS;
+            long quietSinceMs = clock.getTimeMs() - STALLED_OPERATION_MS - (STALL_TIMEOUT_MS << times.stallCount);
             List<LogSession> successors = listLiveReplicas(
-                    shard, healthyFollower.and(replica -> !serving || !isStalled(shard, replica.getNodeId())));
+                    shard, healthyFollower.and(replica -> electionHangs || replica.getLastSlowMs() <= quietSinceMs));
             if (!successors.isEmpty()) {
                 recordStall(shard, times);
             }

@@ -75,6 +75,15 @@ class GroupPlannerTest {
             assertThat(stage.taskCounts().stream().mapToInt(Integer::intValue).sum())
                     .isEqualTo(parallelism);
             assertThat(stage.owners()).allMatch(owner -> stage.taskCounts().get(owner) > 0);
+            for (int keyGroup = 0; keyGroup < stage.standbys().size(); keyGroup++) {
+                int standby = stage.standbys().get(keyGroup);
+                if (standby != KeyGroupAssigner.NO_OWNER) {
+                    assertThat(group.members().get(standby).workerId())
+                            .isNotEqualTo(group.members()
+                                    .get(stage.owners().get(keyGroup))
+                                    .workerId());
+                }
+            }
         }
     }
 
@@ -110,6 +119,35 @@ class GroupPlannerTest {
     }
 
     @Test
+    void standbysOnOtherHostsTakeOverALostHostAndSurvivorsKeepTheirCopiesAndIndexes() {
+        List<WorkerSlots> workers = createWorkers(160, index -> 4, 1);
+        TaskGroup before = planGroup(workers.subList(0, 150), 150, 600, null, Goal.BALANCE);
+        TaskGroup after = planGroup(workers.subList(10, 160), 150, 600, before, Goal.FAST_RESTORE);
+
+        assertThat(after.members().subList(10, 150)).isEqualTo(before.members().subList(10, 150));
+        for (int stageId = 0; stageId < 3; stageId++) {
+            TaskGroup.Stage oldStage = before.findStage(stageId);
+            TaskGroup.Stage newStage = after.findStage(stageId);
+            assertThat(newStage.owners().subList(0, 40))
+                    .isEqualTo(oldStage.standbys().subList(0, 40));
+            for (int keyGroup = 0; keyGroup < 600; keyGroup++) {
+                int standby = oldStage.standbys().get(keyGroup);
+                assertThat(standby / 10).isNotEqualTo(oldStage.owners().get(keyGroup) / 10);
+                assertThat(newStage.standbys().get(keyGroup) / 10)
+                        .isNotEqualTo(newStage.owners().get(keyGroup) / 10);
+                assertThat(Collections.frequency(oldStage.standbys(), standby)).isLessThanOrEqualTo(5);
+                assertThat(Collections.frequency(newStage.owners(), standby)).isLessThanOrEqualTo(6);
+            }
+            assertThat(IntStream.range(40, 600)
+                            .filter(keyGroup -> oldStage.standbys().get(keyGroup) >= 10
+                                    && !oldStage.standbys()
+                                            .get(keyGroup)
+                                            .equals(newStage.standbys().get(keyGroup))))
+                    .hasSizeLessThan(10);
+        }
+    }
+
+    @Test
     void returningWorkerTakesOnlyItsShare() {
         List<WorkerSlots> workers = createWorkers(8, index -> 8, 1);
         TaskGroup before = planGroup(workers.subList(0, 7), 8, 128, null, Goal.BALANCE);
@@ -137,8 +175,9 @@ class GroupPlannerTest {
             group = planGroup(workers, parallelism, keyGroupCount, group, goal);
             assertValid(group, workers, parallelism);
             if (goal == Goal.BALANCE) {
-                assertThat(planGroup(workers, parallelism, keyGroupCount, group, goal))
-                        .isEqualTo(group);
+                assertThat(planGroup(workers, parallelism, keyGroupCount, group, goal)
+                                .hasSamePlacement(group))
+                        .isTrue();
                 TaskGroup.Stage stage = group.findStage(1);
                 for (int member = 0; member < group.members().size(); member++) {
                     double share = (double) stage.taskCounts().get(member) * keyGroupCount / parallelism;

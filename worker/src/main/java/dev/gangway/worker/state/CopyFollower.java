@@ -71,7 +71,10 @@ public final class CopyFollower {
         changelog.fetchCopyBatches(replica, batches -> {
             long startNs = loop.getNanoTime();
             ChangelogFetcher.Result result = batches.applyTo(replica);
-            replica.followAppliedBatches();
+            // The first batch may begin below the start position, so a copy must not advance before it.
+            if (!batches.batches().isEmpty()) {
+                replica.followAppliedBatches();
+            }
             if (result == ChangelogFetcher.Result.PARTIAL) {
                 timer = loop.schedule(policy.computePauseNs(loop.getNanoTime() - startNs), this::fetchBatches);
                 return;
