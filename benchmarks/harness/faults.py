@@ -1,4 +1,4 @@
-"""Kills or pauses nodes of the benchmark's own cluster at scheduled times."""
+"""Kills, pauses, slows or drains nodes of the benchmark's own cluster at scheduled times."""
 
 import argparse
 import os
@@ -15,11 +15,15 @@ from typing import Any, Optional
 from .cluster import Cluster
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill or pause. TARGET is worker, all-workers, log-leader, "
-    "coordinator-leader, or node ids separated by commas. After DURATION seconds the nodes restart or resume"
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, drain or remove. "
+    "TARGET is worker, all-workers, log-leader, coordinator-leader, or node ids separated by commas. "
+    "After DURATION seconds the nodes restart, resume or are undrained; slow needs it"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
 SELECTION_LEAD_S = 3
+# A slow node alternates between these, so it misses no heartbeat timeout.
+SLOW_PAUSE_S = 0.25
+SLOW_RUN_S = 0.03
 
 
 @dataclass(frozen=True)
@@ -31,8 +35,8 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
-    if not match:
+    match = re.fullmatch(r"(kill|pause|slow|drain|remove):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match or (match[1] == "slow" and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
 
@@ -53,6 +57,32 @@ class FaultInjector:
         label = nodes[0]["id"] if len(nodes) == 1 else fault.target
         if not self.wait_until(start_s):
             return
+        if fault.action == "slow":
+            self.slow_nodes(nodes, label, start_s + (fault.duration_s or 0))
+        elif fault.action in ("drain", "remove"):
+            self.drain_nodes(nodes, label, fault)
+        else:
+            self.stop_nodes(nodes, label, fault)
+
+    def slow_nodes(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
+        self.record_event(f"slow {label}")
+        while self.wait_until(time.time() + SLOW_RUN_S) and time.time() < end_s:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGSTOP)
+            time.sleep(SLOW_PAUSE_S)
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+
+    def drain_nodes(self, nodes: list[dict[str, Any]], label: str, fault: Fault) -> None:
+        self.record_event(f"{fault.action} {label}")
+        for node in nodes:
+            print(self.cluster.run_command("node", fault.action, node["id"]).strip(), file=sys.stderr)
+        if fault.duration_s is not None and self.wait_until(time.time() + fault.duration_s):
+            self.record_event(f"undrain {label}")
+            for node in nodes:
+                self.cluster.run_command("node", "undrain", node["id"])
+
+    def stop_nodes(self, nodes: list[dict[str, Any]], label: str, fault: Fault) -> None:
         self.signal_nodes(nodes, signal.SIGKILL if fault.action == "kill" else signal.SIGSTOP, f"{fault.action} {label}")
         if fault.duration_s is None or not self.wait_until(time.time() + fault.duration_s):
             return

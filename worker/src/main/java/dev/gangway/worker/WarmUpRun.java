@@ -107,7 +107,6 @@ final class WarmUpRun {
                                 new int[KEY_GROUP_COUNT],
                                 new int[0]))
                         .toList(),
-                
                 running.topologyVersion(),
                 new Deployment.CommittedEpoch(
                         base.attempt(), base.epoch(), base.watermark(), base.checkpoints(), List.of()));
