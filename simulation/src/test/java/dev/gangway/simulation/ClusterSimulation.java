@@ -1,0 +1,256 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.Invariants.require;
+
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.simulation.check.StatusMonitor;
+import dev.gangway.simulation.check.VisibilityCheck;
+import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.fault.FaultSchedule;
+import dev.gangway.simulation.fault.OperatorActions;
+import dev.gangway.simulation.scenario.Choices;
+import dev.gangway.simulation.scenario.JobShapes;
+import dev.gangway.simulation.scenario.Scenario;
+import dev.gangway.verifier.recount.LogRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One seeded run of a whole cluster.
+ *
+ * <ol>
+ *   <li>Start the nodes, the first job, the producers and the consumers.
+ *   <li>Inject faults and operator actions, while clients and the status monitor check safety.
+ *   <li>End the faults, and check that all replicas and jobs recover under load.
+ *   <li>End the input, read every topic again, and compare the rows with the verifier's recount.
+ * </ol>
+ */
+final class ClusterSimulation {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+    /** Above the longest exclusion of a worker, during which its slots may be missing. */
+    private static final Duration CAPACITY_TIMEOUT = Duration.ofSeconds(360);
+
+    private static final Duration CONDITION_INTERVAL = Duration.ofMillis(50);
+
+    private static final long LAST_ROW_DELAY_MS = JobShapes.MAX_CLOCK_SKEW_MS + JobShapes.MAX_WINDOW_MS;
+
+    private final Simulator simulator;
+    private final Scenario scenario;
+    private final SimulatedCluster cluster;
+    private final History history = new History();
+    private final OperatorActions operator;
+    private final VisibilityCheck visibility;
+    private final StatusMonitor monitor;
+    private final List<ModelProducer> producers = new ArrayList<>();
+    private StatusMonitor.@Nullable Status status;
+
+    /** What a run did. Equal seeds give equal summaries. */
+    record Summary(
+            long simulatedMs, long eventCount, long faultCount, long restartCount, long recordCount, long recordHash) {}
+
+    ClusterSimulation(Simulator simulator) {
+        this.simulator = simulator;
+        scenario = Scenario.generateScenario(simulator.getRandom());
+        LOG.info("{}", scenario);
+        Duration maxLatency = Duration.ofMillis(Choices.chooseInt(simulator.getRandom(), 1, 4, 8, 8, 12));
+        simulator.getNetwork().setLatency(maxLatency.dividedBy(4), maxLatency);
+        simulator.getNetwork().setSocketBufferBytes(Choices.chooseInt(simulator.getRandom(), 4 << 10, 1 << 20));
+        cluster = new SimulatedCluster(simulator, scenario.cluster());
+        operator = new OperatorActions(cluster, scenario);
+        visibility = new VisibilityCheck(cluster);
+        monitor = new StatusMonitor(cluster, scenario, visibility::observeStatus);
+    }
+
+    /** Throws an {@link AssertionError} if a check fails. */
+    Summary runSimulation() {
+        ModelConsumers consumers = new ModelConsumers(cluster, history);
+        startWorkload();
+        int faultCount = injectFaults();
+        awaitRecovery();
+
+        producers.forEach(ModelProducer::endSchedule);
+        waitUntil("every batch is acknowledged", this::areProducersClosed, RECOVERY_TIMEOUT);
+        awaitWatermark(simulator.getCurrentTimeMs() + LAST_ROW_DELAY_MS);
+        consumers.finishReading();
+        waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
+
+        for (JobSpec spec : scenario.jobs()) {
+            status.jobs().stream()
+                    .filter(job -> job.name().equals(spec.name()))
+                    .forEach(job -> new OutputCheck(spec, history).checkOutput(job, visibility));
+        }
+        return summarizeRun(faultCount);
+    }
+
+    private void startWorkload() {
+        awaitStatus(
+                "every node is alive",
+                current -> current.cluster().nodes().stream()
+                                .filter(NodeStatus::alive)
+                                .count()
+                        == simulator.getHosts().size(),
+                RECOVERY_TIMEOUT);
+        operator.createTopic(Scenario.LIVE_TOPIC, scenario.inputRetentionMs());
+        if (scenario.hasBackfill()) {
+            operator.createTopic(Scenario.HISTORY_TOPIC, TimeUnit.DAYS.toMillis(1));
+        }
+        operator.submitJob(scenario.jobs().get(0));
+        waitUntil("the first job is submitted", operator::isIdle, RECOVERY_TIMEOUT);
+
+        EventSource events =
+                new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies());
+        for (int index = 0; index < scenario.steadyProducerCount(); index++) {
+            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
+        }
+        startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.IRREGULAR, events);
+        if (scenario.hasBackfill()) {
+            ModelProducer producer = startProducer(Scenario.HISTORY_TOPIC, ProducerSettings.Traffic.HISTORICAL, events);
+            waitUntil("the history is written", producer::isClosed, RECOVERY_TIMEOUT);
+        }
+        simulator.runFor(ModelProducer.WARM_UP);
+        require(
+                awaitStatus("a status arrives", current -> true, RECOVERY_TIMEOUT)
+                                .jobs()
+                                .size()
+                        == 1,
+                "the first job was refused");
+    }
+
+    private ModelProducer startProducer(String topic, ProducerSettings.Traffic traffic, EventSource events) {
+        var settings = new ProducerSettings(producers.size() + 1L, topic, traffic, scenario.requestTimeoutMs());
+        ModelProducer producer = new ModelProducer(cluster, history, settings, events);
+        producers.add(producer);
+        return producer;
+    }
+
+    private boolean areProducersClosed() {
+        return producers.stream().allMatch(ModelProducer::isClosed);
+    }
+
+    private int injectFaults() {
+        for (JobSpec job : scenario.jobs().subList(1, scenario.jobs().size())) {
+            simulator.schedule(
+                    Duration.ofMillis(simulator.getRandom().nextLong(scenario.faultPeriodMs())),
+                    () -> operator.submitJob(job));
+        }
+        FaultSchedule faults = new FaultSchedule(cluster, operator, producers);
+        if (scenario.failoverOnly()) {
+            faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
+        } else {
+            faults.runOverlappingFaults(scenario.faultPeriodMs());
+        }
+        LOG.info("The faults have ended");
+        return faults.getFaultCount();
+    }
+
+    private void awaitRecovery() {
+        long faultEndMs = simulator.getCurrentTimeMs();
+        awaitReplication();
+        awaitStatus(
+                "every job runs",
+                current -> operator.isIdle()
+                        && current.jobs().stream()
+                                .allMatch(job -> job.state() == JobState.RUNNING || job.state() == JobState.FINISHED),
+                CAPACITY_TIMEOUT);
+        awaitWatermark(faultEndMs);
+        if (scenario.awaitsFullCapacity()) {
+            awaitStatus("every job has grown back", this::hasFullCapacity, CAPACITY_TIMEOUT);
+        }
+    }
+
+    private boolean hasFullCapacity(StatusMonitor.Status current) {
+        List<JobStatus> jobs =
+                current.jobs().stream().filter(job -> !job.state().hasEnded()).toList();
+        int neededSlots = jobs.stream()
+                .mapToInt(job -> job.requestedParallelism() * (job.stages().size() + 1))
+                .sum();
+        return neededSlots > scenario.cluster().countSlots()
+                || jobs.stream().allMatch(job -> job.parallelism() == job.requestedParallelism());
+    }
+
+    private void awaitReplication() {
+        awaitStatus(
+                "every shard is fully replicated",
+                current -> current.cluster().underReplicatedShardCount() == 0
+                        && current.cluster().unavailableShardCount() == 0,
+                RECOVERY_TIMEOUT);
+    }
+
+    private void awaitWatermark(long watermark) {
+        awaitStatus(
+                "every job has watermark=" + watermark,
+                current -> operator.isIdle()
+                        && current.jobs().stream()
+                                .allMatch(job -> job.inputTopic().equals(Scenario.HISTORY_TOPIC)
+                                        ? job.state() == JobState.FINISHED
+                                        : job.committedWatermark() >= watermark),
+                RECOVERY_TIMEOUT);
+    }
+
+    /** Meanwhile the operator does what the status asks for. */
+    private StatusMonitor.Status awaitStatus(
+            String description, Predicate<StatusMonitor.Status> condition, Duration timeout) {
+        var unused = monitor.takeStatus();
+        waitUntil(
+                description,
+                () -> monitor.takeStatus()
+                        .filter(current -> {
+                            status = current;
+                            operator.restoreService(current);
+                            return condition.test(current);
+                        })
+                        .isPresent(),
+                timeout);
+        return status;
+    }
+
+    private void waitUntil(String description, BooleanSupplier condition, Duration timeout) {
+        long deadlineNs = simulator.getElapsedNs() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            require(
+                    simulator.getElapsedNs() < deadlineNs,
+                    "liveness: timeout=%s elapsed before %s; the last status is %s",
+                    timeout,
+                    description,
+                    status);
+            simulator.runFor(CONDITION_INTERVAL);
+        }
+        LOG.info("Reached: {}", description);
+    }
+
+    private Summary summarizeRun(int faultCount) {
+        List<LogRecord> records = history.getTopics().stream()
+                .flatMap(topic -> history.listRecords(topic).stream())
+                .toList();
+        long recordHash = 0;
+        for (LogRecord record : records) {
+            recordHash = 31 * recordHash + record.timestampMs() + Arrays.hashCode(record.value());
+        }
+        return new Summary(
+                TimeUnit.NANOSECONDS.toMillis(simulator.getElapsedNs()),
+                simulator.getEventCount(),
+                faultCount,
+                status.jobs().stream().mapToLong(JobStatus::restartCount).sum(),
+                records.size(),
+                recordHash);
+    }
+}

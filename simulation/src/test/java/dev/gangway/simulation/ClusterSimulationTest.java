@@ -1,0 +1,37 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.simulatedruntime.Simulator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The fixed seeds. {@code simulation/run-seeds SEED} prints the trace of one that fails. */
+@Execution(ExecutionMode.CONCURRENT)
+class ClusterSimulationTest {
+    private static final int SEED_COUNT = 40;
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, SEED_COUNT);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsEveryGuaranteeUnderFaults(long seed) {
+        assertThat(runSeed(seed).faultCount()).isPositive();
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(longs = {41, 42, 43})
+    void repeatsTheRunOfASeed(long seed) {
+        assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
+    }
+
+    private static ClusterSimulation.Summary runSeed(long seed) {
+        return new ClusterSimulation(new Simulator(seed)).runSimulation();
+    }
+}

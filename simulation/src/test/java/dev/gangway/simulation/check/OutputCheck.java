@@ -1,0 +1,130 @@
+package dev.gangway.simulation.check;
+
+import static dev.gangway.simulation.Invariants.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.scenario.JobShapes;
+import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.recount.LogRecord;
+import dev.gangway.verifier.recount.Recount;
+import dev.gangway.verifier.recount.RecountResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+
+/** Checks the complete output of one job against its input. */
+public final class OutputCheck {
+    private final JobSpec spec;
+    private final Job job;
+    private final History history;
+
+    public OutputCheck(JobSpec spec, History history) {
+        this.spec = spec;
+        this.history = history;
+        job = convertJob(spec);
+    }
+
+    public void checkOutput(JobStatus status, VisibilityCheck visibility) {
+        checkRecount();
+        if (!job.source().isBackfill()) {
+            checkPunctualRecords();
+        }
+        visibility.checkTopic(
+                history,
+                job.exceptionsTopic(),
+                row -> RowTimes.parseException(row).path("watermark").asLong() + 1);
+        for (Job.Window window : job.windows()) {
+            RecordDecoder decoder = job.createTimeDecoder(window.outputTopic());
+            visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readWindowEnd(decoder, row));
+        }
+        if (status.stages().stream()
+                .anyMatch(stage -> JobShapes.getAddedTopic(spec).equals(stage.outputTopic()))) {
+            checkAddedWindow();
+        }
+    }
+
+    private void checkRecount() {
+        List<LogRecord> records = Stream.concat(
+                        Stream.of(job.source().topic(), job.exceptionsTopic()), job.listRowTopics().stream())
+                .flatMap(topic -> history.listRecords(topic).stream())
+                .toList();
+        RecountResult result = Recount.checkRecords(job, records);
+        require(
+                result.isExact(),
+                "the rows of job=%s differ from the recount: %s",
+                spec.name(),
+                result.describeMismatches());
+        require(result.canonicalCount() > 0, "job=%s had no input", spec.name());
+    }
+
+    private void checkPunctualRecords() {
+        for (LogRecord row : history.listRecords(job.exceptionsTopic())) {
+            JsonNode exception = RowTimes.parseException(row);
+            require(
+                    !history.isPunctual(
+                            job.source().topic(),
+                            exception.path("partition").asInt(),
+                            exception.path("offset").asLong()),
+                    "an active producer's record is not on time: %s",
+                    exception);
+        }
+    }
+
+    /** A stage that an update added as a copy of the first one has exactly that one's rows from some window on. */
+    private void checkAddedWindow() {
+        String originalTopic = job.windows().get(0).outputTopic();
+        RecordDecoder decoder = job.createTimeDecoder(originalTopic);
+        List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec));
+        long firstWindowEnd = addedRows.stream()
+                .mapToLong(row -> RowTimes.readWindowEnd(decoder, row))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
+                .filter(row -> RowTimes.readWindowEnd(decoder, row) >= firstWindowEnd)
+                .toList();
+        require(
+                sortValues(addedRows).equals(sortValues(expectedRows)),
+                "the added stage of job=%s has rowCount=%d, which differ from the expected %d",
+                spec.name(),
+                addedRows.size(),
+                expectedRows.size());
+    }
+
+    private static List<ByteBuffer> sortValues(List<LogRecord> rows) {
+        return rows.stream().map(row -> ByteBuffer.wrap(row.value())).sorted().toList();
+    }
+
+    private static Job convertJob(JobSpec spec) {
+        JobSpec.Source source = spec.source();
+        JobSpec.Deduplicate deduplicate = spec.deduplicate();
+        return new Job(
+                new Job.Source(
+                        source.topic(),
+                        source.schema() == null ? null : new Schema.Parser().parse(source.schema()),
+                        source.eventTimeField(),
+                        source.maxOutOfOrdernessMs(),
+                        source.maxClockSkewMs(),
+                        source.producerTimeoutMs(),
+                        source.mode() == JobSpec.Mode.BACKFILL,
+                        Job.Source.EARLIEST),
+                deduplicate == null
+                        ? null
+                        : new Job.Deduplicate(
+                                deduplicate.keyField(), deduplicate.retentionMs(), deduplicate.outputTopic()),
+                spec.windows().stream()
+                        .map(window -> new Job.Window(
+                                window.keyField(),
+                                window.sizesMs(),
+                                window.countFields(),
+                                window.slideMs(),
+                                window.emit() == JobSpec.Emit.EVERY_WINDOW,
+                                window.outputTopic()))
+                        .toList(),
+                spec.exceptionsTopic());
+    }
+}

@@ -1,0 +1,83 @@
+package dev.gangway.simulation.check;
+
+import static dev.gangway.simulation.Invariants.require;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.cluster.Endpoint;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.verifier.recount.LogRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Checks that every row up to a reported {@code committed_watermark} is visible. It notes the leaders' end offsets at
+ * each report, and later checks that no row behind them was due at that watermark.
+ */
+public final class VisibilityCheck {
+    private final SimulatedCluster cluster;
+    private final List<Observation> observations = new ArrayList<>();
+
+    private record Observation(String topic, int partition, long endOffset, long watermark) {}
+
+    public VisibilityCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public void observeStatus(JobStatus job) {
+        for (TopicInfo topic : cluster.refreshTopology().topics()) {
+            if (topic.kind() == TopicKind.OUTPUT && topic.name().startsWith(job.name())) {
+                for (int partition = 0; partition < topic.partitionCount(); partition++) {
+                    observePartition(topic, partition, job.committedWatermark());
+                }
+            }
+        }
+    }
+
+    /** Skips a partition whose newest leader does not serve. */
+    private void observePartition(TopicInfo topic, int partition, long watermark) {
+        ShardInfo shard = cluster.getShard(topic, partition);
+        Endpoint<PartitionService> leader = cluster.getLogEndpoint(shard.leader());
+        PartitionService.OffsetRange range = leader.service().getOffsetRange(topic.id(), partition);
+        if (leader.process().isRunning()
+                && range.status() == PartitionService.Status.OK
+                && leader.service().getTopology().shards().contains(shard)) {
+            observations.add(new Observation(topic.name(), partition, range.endOffset(), watermark));
+        }
+    }
+
+    /** {@code dueTimes} returns the smallest watermark at which a row of {@code topic} must be visible. */
+    void checkTopic(History history, String topic, Function<LogRecord, Long> dueTimes) {
+        Map<Integer, NavigableMap<Long, Long>> watermarksByPartition = new HashMap<>();
+        for (Observation observation : observations) {
+            if (observation.topic().equals(topic)) {
+                watermarksByPartition
+                        .computeIfAbsent(observation.partition(), partition -> new TreeMap<>())
+                        .merge(observation.endOffset(), observation.watermark(), Math::max);
+            }
+        }
+        watermarksByPartition.forEach((partition, watermarksByEndOffset) -> {
+            long watermark = Watermarks.MIN;
+            for (LogRecord row : history.getPartition(topic, partition).values()) {
+                watermark = Math.max(watermark, watermarksByEndOffset.getOrDefault(row.offset(), watermark));
+                require(
+                        watermark == Watermarks.MIN || dueTimes.apply(row) > watermark,
+                        "topic=%s partition=%d offset=%d was not visible at committed_watermark=%d",
+                        topic,
+                        partition,
+                        row.offset(),
+                        watermark);
+            }
+        });
+    }
+}

@@ -1,0 +1,60 @@
+package dev.gangway.simulation.client;
+
+import static dev.gangway.simulation.Invariants.require;
+
+import dev.gangway.verifier.recount.LogRecord;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Every record that a client has had acknowledged or has read. An offset never gets a second, different record. */
+public final class History {
+    private final Map<String, Map<Integer, NavigableMap<Long, LogRecord>>> recordsByTopic = new TreeMap<>();
+    private final Set<Location> punctualLocations = new HashSet<>();
+
+    private record Location(String topic, int partition, long offset) {}
+
+    void addRecord(LogRecord record) {
+        LogRecord known = getPartition(record.topic(), record.partition()).putIfAbsent(record.offset(), record);
+        require(
+                known == null
+                        || (known.timestampMs() == record.timestampMs()
+                                && Arrays.equals(known.key(), record.key())
+                                && Arrays.equals(known.value(), record.value())),
+                "the record at topic=%s partition=%d offset=%d has changed",
+                record.topic(),
+                record.partition(),
+                record.offset());
+    }
+
+    void markPunctual(LogRecord record) {
+        punctualLocations.add(new Location(record.topic(), record.partition(), record.offset()));
+    }
+
+    /** Whether an active producer created the record on time. */
+    public boolean isPunctual(String topic, int partition, long offset) {
+        return punctualLocations.contains(new Location(topic, partition, offset));
+    }
+
+    /** By offset. */
+    public NavigableMap<Long, LogRecord> getPartition(String topic, int partition) {
+        return recordsByTopic
+                .computeIfAbsent(topic, name -> new TreeMap<>())
+                .computeIfAbsent(partition, index -> new TreeMap<>());
+    }
+
+    /** Partition by partition, in offset order. */
+    public List<LogRecord> listRecords(String topic) {
+        return recordsByTopic.getOrDefault(topic, Map.of()).values().stream()
+                .flatMap(records -> records.values().stream())
+                .toList();
+    }
+
+    public Set<String> getTopics() {
+        return recordsByTopic.keySet();
+    }
+}

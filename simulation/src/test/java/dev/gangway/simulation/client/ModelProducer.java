@@ -1,0 +1,127 @@
+package dev.gangway.simulation.client;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.cluster.Endpoint;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.scenario.Choices;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * An open-loop producer. An event's time is its scheduled send time. When one partition's queue is full the producer
+ * blocks for all partitions, as a stock producer with a full buffer does, and afterwards it sends its backlog.
+ */
+public final class ModelProducer {
+    /** A steady producer is active one second after its first batch. */
+    public static final Duration WARM_UP = Duration.ofMillis(1_100);
+
+    private static final long BATCH_INTERVAL_MS = 40;
+    private static final long HISTORY_MS = 20_000;
+    private static final int MAX_BACKLOG_INTERVALS_PER_BATCH = 16;
+    private static final int MAX_QUEUED_BATCHES = 8;
+    private static final long PAUSE_MS = 1_000;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final RandomGenerator random;
+    private final ProducerSettings settings;
+    private final EventSource events;
+    private final List<PartitionWriter> writers;
+    private final long activeSinceMs;
+    /** Every event that is scheduled up to this time has been queued. */
+    private long scheduleTimeMs;
+
+    private long pauseEndMs;
+    private long endTimeMs = Long.MAX_VALUE;
+    private boolean closed;
+
+    public ModelProducer(SimulatedCluster cluster, History history, ProducerSettings settings, EventSource events) {
+        this.cluster = cluster;
+        this.settings = settings;
+        this.events = events;
+        simulator = cluster.getSimulator();
+        random = simulator.getRandom();
+        writers = IntStream.range(0, cluster.getTopic(settings.topic()).partitionCount())
+                .mapToObj(partition -> new PartitionWriter(cluster, history, settings, partition))
+                .toList();
+        scheduleTimeMs = simulator.getCurrentTimeMs();
+        activeSinceMs = scheduleTimeMs + WARM_UP.toMillis();
+        if (settings.traffic() == ProducerSettings.Traffic.HISTORICAL) {
+            endTimeMs = scheduleTimeMs;
+            scheduleTimeMs -= HISTORY_MS;
+        }
+        simulator.schedule(Duration.ofMillis(random.nextLong(BATCH_INTERVAL_MS)), this::runTick);
+    }
+
+    /** Pauses for one second, unless the producer is behind already. */
+    public void pauseBriefly() {
+        long nowMs = simulator.getCurrentTimeMs();
+        if (nowMs - scheduleTimeMs <= BATCH_INTERVAL_MS && nowMs > pauseEndMs + PAUSE_MS && countQueuedBatches() <= 1) {
+            pauseEndMs = nowMs + PAUSE_MS;
+        }
+    }
+
+    /** The producer sends the events that are scheduled until now, and closes when all are acknowledged. */
+    public void endSchedule() {
+        endTimeMs = Math.min(endTimeMs, simulator.getCurrentTimeMs());
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    private int countQueuedBatches() {
+        return writers.stream()
+                .mapToInt(PartitionWriter::getUnacknowledgedCount)
+                .max()
+                .orElseThrow();
+    }
+
+    private void runTick() {
+        if (scheduleTimeMs >= endTimeMs && countQueuedBatches() == 0) {
+            closeConnections();
+            return;
+        }
+        simulator.schedule(Duration.ofMillis(BATCH_INTERVAL_MS), this::runTick);
+        long nowMs = simulator.getCurrentTimeMs();
+        long throughMs = Math.min(
+                Math.min(nowMs, endTimeMs), scheduleTimeMs + MAX_BACKLOG_INTERVALS_PER_BATCH * BATCH_INTERVAL_MS);
+        if (nowMs < pauseEndMs || countQueuedBatches() >= MAX_QUEUED_BATCHES || throughMs <= scheduleTimeMs) {
+            return;
+        }
+        if (settings.traffic() != ProducerSettings.Traffic.IRREGULAR) {
+            writers.forEach(writer -> writer.addBatch(generateSteadyValues(throughMs)));
+        } else if (Choices.choosePercent(random, 30)) {
+            Choices.chooseElement(random, writers).addBatch(List.of(events.generateIrregularValue(throughMs)));
+        }
+        scheduleTimeMs = throughMs;
+    }
+
+    private List<EventSource.Value> generateSteadyValues(long throughMs) {
+        List<EventSource.Value> values = new ArrayList<>();
+        boolean active = scheduleTimeMs >= activeSinceMs;
+        // As with a stock producer, a batch lingers from its first record on.
+        values.add(events.generateOnTimeValue(scheduleTimeMs, active));
+        for (long timeMs = scheduleTimeMs + chooseGapMs(); timeMs < throughMs; timeMs += chooseGapMs()) {
+            values.add(events.generateSteadyValue(timeMs, active));
+        }
+        return values;
+    }
+
+    private long chooseGapMs() {
+        return random.nextLong(1, 2 * BATCH_INTERVAL_MS);
+    }
+
+    private void closeConnections() {
+        closed = true;
+        for (SimulatedHost host : cluster.getLogNodes()) {
+            Endpoint<PartitionService> endpoint = cluster.getLogEndpoint(host.getName());
+            endpoint.loop().execute(() -> endpoint.service().closeProducerConnection(settings.producerId(), true));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.gangway.simulation.client;
+
+import static dev.gangway.simulation.Invariants.require;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.verifier.recount.LogRecord;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+
+/** An idempotent producer's queue for one partition. Like a stock producer, it retries until it is acknowledged. */
+final class PartitionWriter {
+    private static final int MAX_IN_FLIGHT = 5;
+    private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+    /** The log's clock is a median of readings that were taken over the network. */
+    private static final long CLOCK_TOLERANCE_MS = 30;
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final History history;
+    private final ProducerSettings settings;
+    private final TopicInfo topic;
+    private final int partition;
+    private final List<Batch> unacknowledgedBatches = new ArrayList<>();
+    private String leaderId;
+    private int nextSequence;
+    private int sentCount;
+    /** Responses to requests from before the last retry are ignored, as on a closed connection. */
+    private int retryCount;
+
+    private boolean backingOff;
+
+    private record Batch(int sequence, long createdMs, List<EventSource.Value> values) {}
+
+    PartitionWriter(SimulatedCluster cluster, History history, ProducerSettings settings, int partition) {
+        this.cluster = cluster;
+        this.history = history;
+        this.settings = settings;
+        this.partition = partition;
+        simulator = cluster.getSimulator();
+        topic = cluster.getTopic(settings.topic());
+        leaderId = cluster.getShard(topic, partition).leader();
+    }
+
+    void addBatch(List<EventSource.Value> values) {
+        unacknowledgedBatches.add(new Batch(nextSequence, simulator.getCurrentTimeMs(), values));
+        nextSequence += values.size();
+        sendBatches();
+    }
+
+    int getUnacknowledgedCount() {
+        return unacknowledgedBatches.size();
+    }
+
+    private void sendBatches() {
+        while (!backingOff && sentCount < Math.min(MAX_IN_FLIGHT, unacknowledgedBatches.size())) {
+            Batch batch = unacknowledgedBatches.get(sentCount++);
+            int retryCountAtSend = retryCount;
+            cluster.getLogEndpoint(leaderId)
+                    .<PartitionService.ProduceResult>sendRequest(
+                            settings.requestTimeoutMs(),
+                            (service, reply) -> service.produce(
+                                    settings.producerId(), topic.id(), partition, encodeBatch(batch), reply),
+                            result -> {
+                                if (retryCount == retryCountAtSend) {
+                                    handleResult(batch, result);
+                                }
+                            });
+        }
+    }
+
+    private ByteBuf encodeBatch(Batch batch) {
+        SimpleRecord[] records = batch.values().stream()
+                .map(value -> new SimpleRecord(batch.createdMs(), value.bytes()))
+                .toArray(SimpleRecord[]::new);
+        return Unpooled.wrappedBuffer(MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, settings.producerId(), (short) 0, batch.sequence(), records)
+                .buffer());
+    }
+
+    private void handleResult(Batch batch, Optional<PartitionService.ProduceResult> response) {
+        PartitionService.Status status =
+                response.map(PartitionService.ProduceResult::status).orElse(PartitionService.Status.NOT_LEADER);
+        boolean oldest = batch.sequence() == unacknowledgedBatches.get(0).sequence();
+        require(
+                !oldest || status != PartitionService.Status.OUT_OF_ORDER_SEQUENCE,
+                "topic=%s partition=%d has lost an acknowledged batch of producerId=%d before sequence=%d",
+                topic.name(),
+                partition,
+                settings.producerId(),
+                batch.sequence());
+        if (status == PartitionService.Status.OK && oldest) {
+            recordAcknowledgement(batch, response.orElseThrow());
+            unacknowledgedBatches.remove(0);
+            sentCount--;
+            sendBatches();
+            return;
+        }
+        retryCount++;
+        sentCount = 0;
+        backingOff = true;
+        simulator.schedule(RETRY_BACKOFF, () -> {
+            backingOff = false;
+            leaderId = cluster.getShard(topic, partition).leader();
+            sendBatches();
+        });
+    }
+
+    private void recordAcknowledgement(Batch batch, PartitionService.ProduceResult result) {
+        require(
+                result.appendTimeMs() >= batch.createdMs() - CLOCK_TOLERANCE_MS
+                        && result.appendTimeMs() <= simulator.getCurrentTimeMs() + CLOCK_TOLERANCE_MS,
+                "appendTimeMs=%d is outside the request's period from %d to %d",
+                result.appendTimeMs(),
+                batch.createdMs(),
+                simulator.getCurrentTimeMs());
+        long offset = result.baseOffset();
+        for (EventSource.Value value : batch.values()) {
+            LogRecord record =
+                    new LogRecord(topic.name(), partition, offset++, result.appendTimeMs(), null, value.bytes());
+            history.addRecord(record);
+            if (value.punctual()) {
+                history.markPunctual(record);
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package dev.gangway.simulation.client;
+
+/**
+ * The settings of one modelled producer.
+ *
+ * @param producerId also identifies its connections
+ */
+public record ProducerSettings(long producerId, String topic, Traffic traffic, long requestTimeoutMs) {
+    /** What a producer sends. */
+    public enum Traffic {
+        /** A batch for every partition at short intervals, which makes the producer active. */
+        STEADY,
+        /** Occasional bad records for single partitions. */
+        IRREGULAR,
+        /** Records from the past, as fast as the log accepts them. */
+        HISTORICAL
+    }
+}

@@ -1,0 +1,38 @@
+package dev.gangway.simulation.cluster;
+
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.simulatedruntime.SimulatedProcess;
+import dev.gangway.simulatedruntime.Simulator;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A service of one process, as a client outside the cluster sees it. Link faults do not affect clients, so they also
+ * reach deposed leaders. Requests arrive in order, and one that has timed out may still take effect.
+ */
+public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLoop loop, S service) {
+    private static final Duration RESPONSE_DELAY = Duration.ofNanos(300_000);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+
+    /** {@code callback} runs once, outside every host. Its argument is empty after a reset or a timeout. */
+    public <T> void sendRequest(long timeoutMs, BiConsumer<S, Consumer<T>> request, Consumer<Optional<T>> callback) {
+        CompletableFuture<Optional<T>> response = new CompletableFuture<>();
+        var unused = response.thenAccept(result -> simulator.schedule(RESPONSE_DELAY, () -> callback.accept(result)));
+        loop.execute(() -> request.accept(service, result -> response.complete(Optional.of(result))));
+        watchRequest(response, simulator.getCurrentTimeMs() + timeoutMs);
+    }
+
+    private <T> void watchRequest(CompletableFuture<Optional<T>> response, long deadlineMs) {
+        simulator.schedule(CHECK_INTERVAL, () -> {
+            boolean reset = !process.isRunning() && process.getHost().isPoweredOn();
+            if (reset || simulator.getCurrentTimeMs() >= deadlineMs) {
+                response.complete(Optional.empty());
+            } else if (!response.isDone()) {
+                watchRequest(response, deadlineMs);
+            }
+        });
+    }
+}

@@ -1,0 +1,179 @@
+package dev.gangway.simulation.cluster;
+
+import dev.gangway.coordinator.Coordinator;
+import dev.gangway.coordinator.CoordinatorConfig;
+import dev.gangway.log.LogNode;
+import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.SimulatedProcess;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.scenario.Choices;
+import dev.gangway.simulation.scenario.ClusterShape;
+import dev.gangway.worker.Worker;
+import dev.gangway.worker.WorkerConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** The production coordinators, log nodes and workers, each on a simulated host that has the node's id as its name. */
+public final class SimulatedCluster {
+    private static final int NODE_PORT = 1;
+    private static final int KAFKA_PORT = 2;
+
+    private final Simulator simulator;
+    private final ClusterShape shape;
+    private final ConsensusGroup consensus;
+    private final List<SimulatedHost> coordinators;
+    private final List<SimulatedHost> logNodes;
+    private final List<SimulatedHost> workers;
+    private final Map<String, Address> coordinatorAddresses = new TreeMap<>();
+    private final Map<String, Endpoint<AdminService>> adminEndpoints = new TreeMap<>();
+    private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
+    private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
+    private long loopMemoryBytes;
+
+    public SimulatedCluster(Simulator simulator, ClusterShape shape) {
+        this.simulator = simulator;
+        this.shape = shape;
+        loopMemoryBytes = shape.loopMemoryBytes();
+        consensus = new ConsensusGroup(simulator, shape.coordinatorCount());
+        coordinators = addHosts("coordinator-", shape.coordinatorCount());
+        logNodes = addHosts("log-", shape.logNodeCount());
+        workers = addHosts("worker-", shape.workerCount());
+        coordinators.forEach(host -> coordinatorAddresses.put(host.getName(), new Address(host.getName(), NODE_PORT)));
+        coordinators.forEach(host -> host.start(this::runCoordinator));
+        logNodes.forEach(host -> host.start(this::runLogNode));
+        workers.forEach(host -> host.start(this::runWorker));
+    }
+
+    private List<SimulatedHost> addHosts(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> simulator.addHost(prefix + index))
+                .toList();
+    }
+
+    private void runCoordinator(SimulatedProcess process) {
+        String nodeId = process.getHost().getName();
+        Environment environment = process.createEnvironment();
+        var config = new CoordinatorConfig(
+                nodeId, coordinatorAddresses, shape.epochIntervalMs(), shape.replicaRebuildDelayMs());
+        var coordinator = new Coordinator(config, environment, consensus.createReplica(process, environment.loop()));
+        coordinator.start();
+        adminEndpoints.put(
+                nodeId, new Endpoint<>(simulator, process, environment.loop(), coordinator.getAdminService()));
+    }
+
+    private void runLogNode(SimulatedProcess process) {
+        String nodeId = process.getHost().getName();
+        Environment environment = process.createEnvironment();
+        var config = new LogNodeConfig(
+                        nodeId,
+                        nodeId,
+                        new Address(nodeId, NODE_PORT),
+                        new Address(nodeId, KAFKA_PORT),
+                        List.copyOf(coordinatorAddresses.values()))
+                .withSegmentBytes(shape.segmentBytes())
+                .withCacheBytes(shape.cacheBytes());
+        var logNode = new LogNode(config, environment, process.getDisk());
+        logNode.start();
+        // The previous process may be the only one that has seen the newest topology.
+        refreshTopology();
+        logEndpoints.put(nodeId, new Endpoint<>(simulator, process, environment.loop(), logNode.getPartitionService()));
+    }
+
+    private void runWorker(SimulatedProcess process) {
+        String nodeId = process.getHost().getName();
+        List<Address> addresses = IntStream.range(0, shape.dataLoopCount())
+                .mapToObj(index -> new Address(nodeId, NODE_PORT + index))
+                .toList();
+        var config = new WorkerConfig(
+                nodeId,
+                nodeId,
+                shape.slotsPerWorker(),
+                addresses,
+                List.copyOf(coordinatorAddresses.values()),
+                loopMemoryBytes * addresses.size(),
+                shape.experiments());
+        new Worker(
+                        config,
+                        process.createEnvironment(),
+                        addresses.stream()
+                                .map(address -> process.createEnvironment())
+                                .toList())
+                .start();
+    }
+
+    /** Restarts the running workers with an ample memory limit, unless they have it. */
+    public void raiseMemoryLimit() {
+        if (loopMemoryBytes < ClusterShape.AMPLE_MEMORY_BYTES) {
+            loopMemoryBytes = ClusterShape.AMPLE_MEMORY_BYTES;
+            workers.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::restart);
+        }
+    }
+
+    /** Returns the newest topology that any log node has had. */
+    public LogTopology refreshTopology() {
+        for (Endpoint<PartitionService> endpoint : logEndpoints.values()) {
+            LogTopology known = endpoint.service().getTopology();
+            if (known != null && known.version() > topology.version()) {
+                topology = known;
+            }
+        }
+        return topology;
+    }
+
+    public TopicInfo getTopic(String name) {
+        return refreshTopology().topics().stream()
+                .filter(topic -> topic.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public ShardInfo getShard(TopicInfo topic, int partition) {
+        int shardId = topic.findShardId(partition);
+        return refreshTopology().shards().stream()
+                .filter(shard -> shard.id() == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public Endpoint<PartitionService> getLogEndpoint(String nodeId) {
+        return logEndpoints.get(nodeId);
+    }
+
+    /** A coordinator that believes that it leads, or else any. */
+    public Endpoint<AdminService> chooseAdminEndpoint() {
+        List<SimulatedHost> leaders = consensus.listLeadingHosts();
+        return adminEndpoints.get(
+                Choices.chooseElement(simulator.getRandom(), leaders.isEmpty() ? coordinators : leaders)
+                        .getName());
+    }
+
+    public Simulator getSimulator() {
+        return simulator;
+    }
+
+    public ConsensusGroup getConsensus() {
+        return consensus;
+    }
+
+    public List<SimulatedHost> getCoordinators() {
+        return coordinators;
+    }
+
+    public List<SimulatedHost> getLogNodes() {
+        return logNodes;
+    }
+
+    public List<SimulatedHost> getWorkers() {
+        return workers;
+    }
+}

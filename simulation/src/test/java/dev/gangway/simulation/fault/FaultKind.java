@@ -1,0 +1,31 @@
+package dev.gangway.simulation.fault;
+
+/** What a {@link FaultSchedule} can inject. */
+enum FaultKind {
+    KILL,
+    PAUSE,
+    POWER_LOSS,
+    CLUSTER_POWER_LOSS,
+    /** Every log disk is slow, so much is written and not yet synced when the whole cluster loses power. */
+    POWER_LOSS_DURING_SYNC,
+    ISOLATION,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    BROKEN_LINK,
+    CONNECTION_RESET,
+    PACKET_LOSS,
+    CLOCK_JUMP,
+    ELECTION,
+    SLOW_DISK,
+    HUNG_DISK,
+    FULL_DISK,
+    DISK_ERRORS,
+    CORRUPT_FILE,
+    EMPTY_DISK,
+    OLD_DISK,
+    /** A replica falls behind, a second one loses its newest data, and then the only complete one becomes unreachable. */
+    OLD_DISK_IN_MAJORITY,
+    DESTROYED_LOG_NODE,
+    PRODUCER_PAUSE,
+    OPERATOR_ACTION
+}

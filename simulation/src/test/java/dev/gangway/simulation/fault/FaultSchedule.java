@@ -1,0 +1,256 @@
+package dev.gangway.simulation.fault;
+
+import static dev.gangway.simulation.scenario.Choices.chooseElement;
+import static dev.gangway.simulation.scenario.Choices.chooseInt;
+import static dev.gangway.simulation.scenario.Choices.choosePercent;
+
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.SimulatedNetwork;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Injects random faults, each of which ends after its own random duration, so that they overlap and hit recoveries.
+ * A seed enables only a random subset of the kinds, which makes long sequences of the same few kinds likely.
+ */
+public final class FaultSchedule {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultSchedule.class);
+
+    private final SimulatedCluster cluster;
+    private final Simulator simulator;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final OperatorActions operator;
+    private final List<ModelProducer> producers;
+    private final DiskDamage damage;
+    /** The log's clock tolerates one wrong clock among the coordinators and at least three log nodes. */
+    private final SimulatedHost wrongClockHost;
+
+    private final List<Runnable> pendingRepairs = new ArrayList<>();
+    private int faultCount;
+
+    public FaultSchedule(SimulatedCluster cluster, OperatorActions operator, List<ModelProducer> producers) {
+        this.cluster = cluster;
+        this.operator = operator;
+        this.producers = producers;
+        simulator = cluster.getSimulator();
+        network = simulator.getNetwork();
+        random = simulator.getRandom();
+        damage = new DiskDamage(cluster);
+        wrongClockHost = chooseElement(
+                random,
+                cluster.getLogNodes().size() >= 3 && choosePercent(random, 70)
+                        ? cluster.getLogNodes()
+                        : cluster.getCoordinators());
+    }
+
+    public int getFaultCount() {
+        return faultCount;
+    }
+
+    /** Returns after about {@code periodMs}, with every fault ended. */
+    public void runOverlappingFaults(long periodMs) {
+        int enabledPercent = chooseInt(random, 15, 40, 100);
+        List<FaultKind> kinds = new ArrayList<>(List.of(chooseElement(random, List.of(FaultKind.values()))));
+        Stream.of(FaultKind.values())
+                .filter(kind -> choosePercent(random, enabledPercent))
+                .forEach(kinds::add);
+        if (choosePercent(random, 30)) {
+            kinds.addAll(Collections.nCopies(kinds.size() / 2, FaultKind.OPERATOR_ACTION));
+        }
+        int maxGapMs = chooseInt(random, 400, 1_000, 2_500);
+        for (long endMs = simulator.getCurrentTimeMs() + periodMs; simulator.getCurrentTimeMs() < endMs; ) {
+            injectFault(chooseElement(random, kinds), chooseHost());
+            runForMs(random.nextInt(chooseInt(random, 10, 100, maxGapMs, maxGapMs)));
+        }
+        endFaults();
+    }
+
+    /** Fails one log node or coordinator at a time. {@code awaitRecovery} runs after each. */
+    public void runFailovers(long periodMs, Runnable awaitRecovery) {
+        for (long endMs = simulator.getCurrentTimeMs() + periodMs; simulator.getCurrentTimeMs() < endMs; ) {
+            injectFault(
+                    chooseElement(
+                            random,
+                            List.of(
+                                    FaultKind.KILL,
+                                    FaultKind.PAUSE,
+                                    FaultKind.POWER_LOSS,
+                                    FaultKind.ISOLATION,
+                                    FaultKind.HUNG_DISK)),
+                    random.nextBoolean() ? chooseElement(random, cluster.getLogNodes()) : chooseCoordinator());
+            simulator.runUntil(pendingRepairs::isEmpty, Duration.ofMinutes(1));
+            awaitRecovery.run();
+        }
+    }
+
+    private SimulatedHost chooseHost() {
+        return switch (random.nextInt(5)) {
+            case 0 -> chooseCoordinator();
+            case 1, 2 -> chooseElement(random, cluster.getLogNodes());
+            default -> chooseElement(random, cluster.getWorkers());
+        };
+    }
+
+    private SimulatedHost chooseCoordinator() {
+        List<SimulatedHost> leaders = cluster.getConsensus().listLeadingHosts();
+        return chooseElement(
+                random, leaders.isEmpty() || choosePercent(random, 30) ? cluster.getCoordinators() : leaders);
+    }
+
+    private void injectFault(FaultKind kind, SimulatedHost host) {
+        faultCount++;
+        LOG.info("Injecting {} with host={} damagedHost={}", kind, host, damage.getHost());
+        switch (kind) {
+            case KILL -> stopHost(host, host::kill);
+            case POWER_LOSS -> stopHost(host, host::cutPower);
+            case CLUSTER_POWER_LOSS -> cutAllPower();
+            case POWER_LOSS_DURING_SYNC -> {
+                cluster.getLogNodes()
+                        .forEach(each ->
+                                impairDisk(each, disk -> disk.setLatency(Duration.ofMillis(2), Duration.ofMillis(8))));
+                runForMs(random.nextInt(200));
+                cutAllPower();
+            }
+            case PAUSE -> {
+                host.pause();
+                scheduleRepair("resume " + host, host::resume);
+            }
+            case ISOLATION -> cutLinks(List.of(host), simulator.getHosts(), network::cutLink);
+            case PARTITION -> {
+                List<SimulatedHost> side = simulator.getHosts().stream()
+                        .filter(each -> random.nextBoolean())
+                        .toList();
+                cutLinks(
+                        side,
+                        simulator.getHosts().stream()
+                                .filter(each -> !side.contains(each))
+                                .toList(),
+                        network::cutLink);
+            }
+            case ONE_WAY_PARTITION ->
+                cutLinks(
+                        List.of(host),
+                        simulator.getHosts(),
+                        random.nextBoolean()
+                                ? network::cutOneWay
+                                : (first, second) -> network.cutOneWay(second, first));
+            case BROKEN_LINK -> cutLinks(List.of(host), List.of(chooseHost()), network::cutLink);
+            case CONNECTION_RESET -> network.resetConnections(host, chooseHost());
+            case PACKET_LOSS -> {
+                network.setLossProbability(random.nextDouble(0.05));
+                scheduleRepair("end packet loss", () -> network.setLossProbability(0));
+            }
+            case CLOCK_JUMP -> shiftClock(host);
+            case ELECTION -> cluster.getConsensus().forceElection();
+            case SLOW_DISK ->
+                impairDisk(
+                        host,
+                        disk -> disk.setLatency(
+                                Duration.ofMillis(1), Duration.ofMillis(chooseInt(random, 5, 30, 200))));
+            case HUNG_DISK -> impairDisk(host, disk -> disk.setHung(true));
+            case FULL_DISK -> impairDisk(host, disk -> disk.setFull(true));
+            case DISK_ERRORS -> impairDisk(host, disk -> disk.setFailureProbability(0.05));
+            case CORRUPT_FILE -> damage.corruptFile();
+            case EMPTY_DISK -> stopHost(damage.getHost(), damage::wipeDisk);
+            case OLD_DISK -> stopHost(damage.getHost(), damage::restoreOldDisk);
+            case OLD_DISK_IN_MAJORITY -> injectOldDiskInMajority();
+            case DESTROYED_LOG_NODE -> damage.destroyHost();
+            case PRODUCER_PAUSE -> chooseElement(random, producers).pauseBriefly();
+            case OPERATOR_ACTION -> operator.runRandomAction();
+        }
+    }
+
+    private void cutAllPower() {
+        simulator.getHosts().forEach(host -> stopHost(host, host::cutPower));
+    }
+
+    private void stopHost(SimulatedHost host, Runnable fault) {
+        fault.run();
+        scheduleRepair("start " + host, () -> startHost(host));
+    }
+
+    private void startHost(SimulatedHost host) {
+        if (!host.isRunning() && !damage.isDestroyed(host)) {
+            host.restart();
+        }
+    }
+
+    private void cutLinks(
+            List<SimulatedHost> side, List<SimulatedHost> peers, BiConsumer<SimulatedHost, SimulatedHost> cut) {
+        LOG.info("Cutting the links between {} and {}", side, peers);
+        side.forEach(host -> peers.forEach(peer -> cut.accept(host, peer)));
+        scheduleRepair("heal " + side, () -> side.forEach(host -> peers.forEach(peer -> network.healLink(host, peer))));
+    }
+
+    private void shiftClock(SimulatedHost chosenHost) {
+        SimulatedHost host = cluster.getWorkers().contains(chosenHost) ? chosenHost : wrongClockHost;
+        Duration offset = Duration.ofSeconds(chooseInt(random, -3_600, -2, 2, 3_600));
+        LOG.info("The clock of {} has offset={}", host, offset);
+        host.setClockOffset(offset);
+        scheduleRepair("correct the clock of " + host, () -> host.setClockOffset(Duration.ZERO));
+    }
+
+    /** Workers have no data on disk, so a log node gets their disk faults. */
+    private void impairDisk(SimulatedHost chosenHost, Consumer<SimulatedDisk> fault) {
+        SimulatedHost host =
+                cluster.getWorkers().contains(chosenHost) ? chooseElement(random, cluster.getLogNodes()) : chosenHost;
+        LOG.info("Impairing the disk of {}", host);
+        fault.accept(host.getDisk());
+        scheduleRepair("repair the disk of " + host, host.getDisk()::clearFaults);
+    }
+
+    private void injectOldDiskInMajority() {
+        List<SimulatedHost> others = cluster.getLogNodes().stream()
+                .filter(host -> !host.equals(damage.getHost()))
+                .toList();
+        if (others.size() < 2) {
+            return;
+        }
+        int laggingIndex = random.nextInt(others.size());
+        SimulatedHost lagging = others.get(laggingIndex);
+        SimulatedHost complete = others.get((laggingIndex + 1) % others.size());
+        damage.takeSnapshot();
+        cluster.getLogNodes().forEach(peer -> network.cutLink(lagging, peer));
+        runForMs(random.nextInt(100, 600));
+        damage.restoreOldDisk();
+        stopHost(complete, complete::kill);
+        cluster.getLogNodes().forEach(peer -> network.healLink(lagging, peer));
+        startHost(damage.getHost());
+    }
+
+    private void scheduleRepair(String description, Runnable repair) {
+        Runnable loggedRepair = () -> {
+            LOG.info("Repair: {}", description);
+            repair.run();
+        };
+        pendingRepairs.add(loggedRepair);
+        simulator.schedule(
+                Duration.ofMillis(random.nextInt(chooseInt(random, 50, 500, 1_500, 1_500, 3_000, 8_000))), () -> {
+                    if (pendingRepairs.remove(loggedRepair)) {
+                        loggedRepair.run();
+                    }
+                });
+    }
+
+    private void endFaults() {
+        pendingRepairs.forEach(Runnable::run);
+        pendingRepairs.clear();
+    }
+
+    private void runForMs(long durationMs) {
+        simulator.runFor(Duration.ofMillis(durationMs));
+    }
+}

@@ -1,0 +1,140 @@
+package dev.gangway.simulation.fault;
+
+import static dev.gangway.simulation.scenario.Choices.chooseElement;
+import static dev.gangway.simulation.scenario.Choices.choosePercent;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulation.check.StatusMonitor;
+import dev.gangway.simulation.client.AdminSession;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.scenario.JobShapes;
+import dev.gangway.simulation.scenario.Scenario;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** The commands of an operator: planned changes during the faults, and the steps that restore service after them. */
+public final class OperatorActions {
+    private final SimulatedCluster cluster;
+    private final Scenario scenario;
+    private final RandomGenerator random;
+    private final AdminSession session;
+    /** A command of the other session may wait for the shards that this one makes available. */
+    private final AdminSession abandonSession;
+
+    private final Set<String> jobsWithAddedWindow = new HashSet<>();
+
+    public OperatorActions(SimulatedCluster cluster, Scenario scenario) {
+        this.cluster = cluster;
+        this.scenario = scenario;
+        random = cluster.getSimulator().getRandom();
+        session = new AdminSession(cluster, "request");
+        abandonSession = new AdminSession(cluster, "abandon");
+    }
+
+    public boolean isIdle() {
+        return session.isIdle();
+    }
+
+    public void createTopic(String name, long retentionMs) {
+        session.submitCommand(
+                "create " + name,
+                (service, requestId) -> service.createTopic(new AdminRequest.CreateTopic(
+                        requestId, name, scenario.partitionCount(), retentionMs, null, null)));
+    }
+
+    public void submitJob(JobSpec job) {
+        session.submitCommand(
+                "submit " + job.name(),
+                (service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, job)));
+    }
+
+    void runRandomAction() {
+        JobSpec job = chooseElement(random, scenario.jobs());
+        String nodeId = chooseElement(random, cluster.getSimulator().getHosts()).getName();
+        switch (random.nextInt(6)) {
+            case 0 -> {
+                session.submitCommand(
+                        "suspend " + job.name(),
+                        (service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, job.name())));
+                cluster.getSimulator().schedule(Duration.ofMillis(random.nextInt(2_000)), () -> resumeJob(job.name()));
+            }
+            case 1, 2 -> {
+                if (choosePercent(random, 30)) {
+                    jobsWithAddedWindow.add(job.name());
+                }
+                updateJob(job, random.nextInt(1, job.maxParallelism() + 1));
+            }
+            case 3, 4 ->
+                session.submitCommand(
+                        "drain " + nodeId,
+                        (service, requestId) -> service.drainNode(new AdminRequest.ChangeNode(requestId, nodeId)));
+            default -> undrainNode(nodeId);
+        }
+    }
+
+    /** Issues the commands that the status asks for: undrain, more memory, resume, shrink, and abandoning a destroyed node. */
+    public void restoreService(StatusMonitor.Status status) {
+        if (abandonSession.isIdle() && status.cluster().unavailableShardCount() > 0) {
+            cluster.getLogNodes().stream()
+                    .filter(host -> !host.isRunning())
+                    .forEach(host -> abandonSession.submitCommand(
+                            "abandon " + host,
+                            (service, requestId) ->
+                                    service.abandonReplicas(new AdminRequest.ChangeNode(requestId, host.getName()))));
+        }
+        if (!session.isIdle()) {
+            return;
+        }
+        for (NodeStatus node : status.cluster().nodes()) {
+            if (node.state() == NodeStatus.State.DRAINED) {
+                undrainNode(node.id());
+            }
+        }
+        for (JobStatus job : status.jobs()) {
+            if (job.state() == JobState.FAILED) {
+                cluster.raiseMemoryLimit();
+            }
+            if (job.state() == JobState.FAILED || job.state() == JobState.SUSPENDED) {
+                resumeJob(job.name());
+            }
+            if (isTooLarge(job, status)) {
+                scenario.jobs().forEach(spec -> updateJob(spec, 1));
+            }
+        }
+    }
+
+    /** Whether an update, or a job that took its slots, keeps a stopped job from running on the complete cluster. */
+    private boolean isTooLarge(JobStatus job, StatusMonitor.Status status) {
+        int minimumSlots = job.minParallelism() * (job.stages().size() + 1);
+        return !job.state().holdsSlots()
+                && !job.state().hasEnded()
+                && status.cluster().totalSlots() == scenario.cluster().countSlots()
+                && status.cluster().freeSlots() < minimumSlots;
+    }
+
+    private void updateJob(JobSpec job, int parallelism) {
+        JobSpec update = JobShapes.createUpdate(job, parallelism, jobsWithAddedWindow.contains(job.name()));
+        session.submitCommand(
+                "update " + job.name() + " to parallelism=" + update.parallelism() + " windowCount="
+                        + update.windows().size(),
+                (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update)));
+    }
+
+    private void resumeJob(String name) {
+        session.submitCommand(
+                "resume " + name,
+                (service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, name)));
+    }
+
+    private void undrainNode(String nodeId) {
+        session.submitCommand(
+                "undrain " + nodeId,
+                (service, requestId) -> service.undrainNode(new AdminRequest.ChangeNode(requestId, nodeId)));
+    }
+}

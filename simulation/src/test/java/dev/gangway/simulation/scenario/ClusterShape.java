@@ -1,0 +1,59 @@
+package dev.gangway.simulation.scenario;
+
+import static dev.gangway.simulation.scenario.Choices.chooseInt;
+import static dev.gangway.simulation.scenario.Choices.choosePercent;
+
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.worker.task.Experiments;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The nodes of a simulated cluster and their settings. */
+public record ClusterShape(
+        int coordinatorCount,
+        int logNodeCount,
+        int workerCount,
+        int dataLoopCount,
+        int slotsPerWorker,
+        long loopMemoryBytes,
+        long segmentBytes,
+        long cacheBytes,
+        long epochIntervalMs,
+        long replicaRebuildDelayMs,
+        Experiments experiments) {
+    /** No simulated job's state reaches this limit. */
+    public static final long AMPLE_MEMORY_BYTES = 1 << 30;
+
+    static ClusterShape generateShape(RandomGenerator random, List<JobSpec> jobs, boolean failoverOnly) {
+        int workerCount = chooseInt(random, 1, 2, 3, 3, 4, 5, 6);
+        // The slots suffice for the first job only, for all jobs exactly, or with spare slots.
+        int neededSlots = jobs.stream()
+                .limit(choosePercent(random, 15) ? 1 : jobs.size())
+                .mapToInt(job -> job.parallelism() * job.countStages())
+                .sum();
+        // At parallelism 1 all jobs fit, each with an added stage, so that the operator can always resume them.
+        int minimumSlots = jobs.stream().mapToInt(job -> job.countStages() + 1).sum();
+        int slotsPerWorker =
+                (Math.max(neededSlots, minimumSlots) + workerCount - 1) / workerCount * chooseInt(random, 1, 1, 2, 3);
+        Experiments.SlowKeyGroup slowKeyGroup = choosePercent(random, 35)
+                ? new Experiments.SlowKeyGroup(
+                        1, random.nextInt(jobs.get(0).maxParallelism()), chooseInt(random, 150, 300, 1_000))
+                : null;
+        return new ClusterShape(
+                failoverOnly ? 3 : chooseInt(random, 1, 3, 3, 3),
+                failoverOnly ? chooseInt(random, 3, 4) : chooseInt(random, 1, 2, 3, 3, 3, 3, 3, 4),
+                workerCount,
+                chooseInt(random, 1, 1, 2, 3),
+                slotsPerWorker,
+                !failoverOnly && choosePercent(random, 40) ? 1L << random.nextInt(15, 22) : AMPLE_MEMORY_BYTES,
+                chooseInt(random, 4, 16, 64) << 10,
+                chooseInt(random, 0, 32, 1024) << 10,
+                chooseInt(random, 10, 50, 50, 50, 100, 100, 100, 100),
+                chooseInt(random, 1_000, 5_000),
+                new Experiments(choosePercent(random, 85), chooseInt(random, 0, 0, 1, 2, 3), slowKeyGroup));
+    }
+
+    public int countSlots() {
+        return workerCount * slotsPerWorker;
+    }
+}

@@ -1,0 +1,111 @@
+package dev.gangway.simulation.scenario;
+
+import static dev.gangway.simulation.scenario.Choices.chooseElement;
+import static dev.gangway.simulation.scenario.Choices.chooseInt;
+import static dev.gangway.simulation.scenario.Choices.choosePercent;
+
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Generates jobs whose windows and retention are short enough to expire within a simulation. */
+public final class JobShapes {
+    public static final long MAX_OUT_OF_ORDERNESS_MS = 50;
+    public static final long MAX_CLOCK_SKEW_MS = 400;
+    public static final long MAX_WINDOW_MS = 500;
+    public static final long MAX_RETENTION_MS = 2_000;
+    private static final long PRODUCER_TIMEOUT_MS = 2_000;
+    private static final long FAILOVER_TIMEOUT_MS = 45_000;
+    private static final String AVRO_SCHEMA = """
+            {"type": "record", "name": "Event", "fields": [
+              {"name": "event_id", "type": "string"},
+              {"name": "card_id", "type": "long"},
+              {"name": "merchant_id", "type": "long"},
+              {"name": "event_time", "type": "long"}]}
+            """;
+
+    private JobShapes() {}
+
+    static JobSpec generateJob(
+            RandomGenerator random, String name, String topic, JobSpec.Format format, JobSpec.Mode mode) {
+        JobSpec.Source source = new JobSpec.Source(
+                topic,
+                format,
+                format == JobSpec.Format.AVRO ? AVRO_SCHEMA : null,
+                "event_time",
+                MAX_OUT_OF_ORDERNESS_MS,
+                MAX_CLOCK_SKEW_MS,
+                PRODUCER_TIMEOUT_MS,
+                FAILOVER_TIMEOUT_MS,
+                mode,
+                JobSpec.Source.EARLIEST);
+        JobSpec.Deduplicate deduplicate = choosePercent(random, 75)
+                ? new JobSpec.Deduplicate(
+                        "event_id",
+                        random.nextLong(MAX_WINDOW_MS, MAX_RETENTION_MS),
+                        choosePercent(random, 85) ? name + "-unique" : null)
+                : null;
+        int windowCount = deduplicate != null && deduplicate.outputTopic() != null
+                ? chooseInt(random, 0, 1, 1, 2, 2)
+                : chooseInt(random, 1, 2);
+        List<JobSpec.Window> windows = IntStream.rangeClosed(1, windowCount)
+                .mapToObj(stageId -> generateWindow(random, name, stageId))
+                .toList();
+        int parallelism = random.nextInt(1, 6);
+        return new JobSpec(
+                name,
+                parallelism,
+                random.nextInt(1, parallelism + 1),
+                parallelism + random.nextInt(4),
+                source,
+                deduplicate,
+                windows,
+                name + "-exceptions");
+    }
+
+    private static JobSpec.Window generateWindow(RandomGenerator random, String jobName, int stageId) {
+        boolean everyWindow = choosePercent(random, 35);
+        List<Long> sizesMs = chooseElement(
+                random, List.of(List.of(MAX_WINDOW_MS), List.of(250L, MAX_WINDOW_MS), List.of(MAX_WINDOW_MS, 250L)));
+        return new JobSpec.Window(
+                stageId,
+                random.nextBoolean() ? "card_id" : "merchant_id",
+                sizesMs,
+                sizesMs.stream().map(sizeMs -> "count_" + sizeMs + "ms").toList(),
+                everyWindow ? chooseInt(random, 50, 125, 250) : chooseInt(random, 1, 10, 125),
+                everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
+                jobName + "-counts-" + stageId);
+    }
+
+    /** The output topic of the copy of the first window stage that an update adds. */
+    public static String getAddedTopic(JobSpec job) {
+        return job.name() + "-added";
+    }
+
+    /** Returns {@code job} with another parallelism, and with a copy of its first window stage if {@code addsWindow}. */
+    public static JobSpec createUpdate(JobSpec job, int parallelism, boolean addsWindow) {
+        List<JobSpec.Window> windows = new ArrayList<>(job.windows());
+        if (addsWindow && !windows.isEmpty()) {
+            JobSpec.Window first = windows.get(0);
+            windows.add(new JobSpec.Window(
+                    windows.size() + 1,
+                    first.keyField(),
+                    first.sizesMs(),
+                    first.countFields(),
+                    first.slideMs(),
+                    first.emit(),
+                    getAddedTopic(job)));
+        }
+        return new JobSpec(
+                job.name(),
+                parallelism,
+                Math.min(parallelism, job.minParallelism()),
+                job.maxParallelism(),
+                job.source(),
+                job.deduplicate(),
+                windows,
+                job.exceptionsTopic());
+    }
+}

@@ -1,0 +1,70 @@
+package dev.gangway.simulation.scenario;
+
+import static dev.gangway.simulation.scenario.Choices.chooseInt;
+import static dev.gangway.simulation.scenario.Choices.choosePercent;
+
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a seed decides before the run begins.
+ *
+ * @param jobs the first is submitted before the faults, a second one during them
+ * @param failoverOnly whether the only faults are failures of one log node or coordinator at a time
+ * @param awaitsFullCapacity whether the run lasts until every job has grown back to its requested parallelism
+ */
+public record Scenario(
+        ClusterShape cluster,
+        List<JobSpec> jobs,
+        int partitionCount,
+        long inputRetentionMs,
+        int steadyProducerCount,
+        long requestTimeoutMs,
+        long faultPeriodMs,
+        boolean failoverOnly,
+        boolean awaitsFullCapacity) {
+    public static final String LIVE_TOPIC = "events";
+    public static final String HISTORY_TOPIC = "history";
+
+    public static Scenario generateScenario(RandomGenerator random) {
+        JobSpec.Format format = random.nextBoolean() ? JobSpec.Format.AVRO : JobSpec.Format.JSON;
+        List<JobSpec> jobs =
+                new ArrayList<>(List.of(JobShapes.generateJob(random, "first", LIVE_TOPIC, format, JobSpec.Mode.LIVE)));
+        boolean hasSecondLiveJob = choosePercent(random, 20);
+        if (hasSecondLiveJob) {
+            jobs.add(JobShapes.generateJob(random, "second", LIVE_TOPIC, format, JobSpec.Mode.LIVE));
+        } else if (choosePercent(random, 25)) {
+            jobs.add(JobShapes.generateJob(random, "backfill", HISTORY_TOPIC, format, JobSpec.Mode.BACKFILL));
+        }
+        boolean failoverOnly = choosePercent(random, 10);
+        // A later job starts at the earliest retained offset, which the recount knows only if nothing is deleted.
+        long inputRetentionMs = !hasSecondLiveJob && random.nextBoolean() ? 2_000 : TimeUnit.DAYS.toMillis(1);
+        return new Scenario(
+                ClusterShape.generateShape(random, jobs, failoverOnly),
+                jobs,
+                chooseInt(random, 1, 2, 3, 3, 4, 4, 6),
+                inputRetentionMs,
+                chooseInt(random, 1, 2, 2, 3),
+                choosePercent(random, 3) ? 30_000 : 1_000,
+                random.nextLong(2_000, 8_000),
+                failoverOnly,
+                choosePercent(random, 4));
+    }
+
+    public JobSpec.Format getFormat() {
+        return jobs.get(0).source().format();
+    }
+
+    /** Whether the recount can tell a late copy from the restamped copy that won: only a unique topic shows that. */
+    public boolean hasDecidableCopies() {
+        return jobs.stream()
+                .allMatch(job -> job.deduplicate() == null || job.deduplicate().outputTopic() != null);
+    }
+
+    public boolean hasBackfill() {
+        return jobs.stream().anyMatch(job -> job.source().mode() == JobSpec.Mode.BACKFILL);
+    }
+}
