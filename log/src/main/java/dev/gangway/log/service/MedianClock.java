@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The median of the log nodes' wall clocks, so that one wrong clock does not move the log's clock.
  *
  * <p>A ping bounds a peer's clock to an interval as wide as the round trip. If this node's clock lies in the interval,
- * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the lower bound,
- * which is never ahead of its clock. If an even number of nodes answers, or no peer does, the previous median, carried
+ * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the previous
+ * median if that lies in the interval, or else for the lower bound, which is never ahead of its clock.
+ * If an even number of nodes answers, or no peer does, the previous median, carried
  * forward on the monotonic clock, votes too. Before the first median, the coordinator's clock takes its place.
  */
 final class MedianClock {
@@ -29,10 +30,18 @@ final class MedianClock {
     /** A clock that showed at least {@code timeMs}, and at most the uncertainty more, at {@code receivedNs}. */
     private record Sample(long timeMs, long receivedNs, long uncertaintyNs) {
         long getVote(long nowNs, long localMs) {
+            return getVote(nowNs, localMs, Long.MIN_VALUE);
+        }
+
+        /** The first of the two times that the clock may show now, or else its lower bound. */
+        long getVote(long nowNs, long localMs, long fallbackMs) {
             long lowerMs = timeMs + (nowNs - receivedNs) / NS_PER_MS;
             // Both readings and both divisions round down, by less than 1 ms each.
             long upperMs = lowerMs + uncertaintyNs / NS_PER_MS + 3;
-            return localMs >= lowerMs && localMs <= upperMs ? localMs : lowerMs;
+            if (localMs >= lowerMs && localMs <= upperMs) {
+                return localMs;
+            }
+            return fallbackMs >= lowerMs && fallbackMs <= upperMs ? fallbackMs : lowerMs;
         }
     }
 
@@ -87,13 +96,15 @@ final class MedianClock {
         if (alone) {
             return localMs;
         }
+        Sample tieBreaker = previousMedian != null ? previousMedian : coordinatorSample;
+        long fallbackMs = tieBreaker == null ? Long.MIN_VALUE : tieBreaker.getVote(nowNs, Long.MIN_VALUE);
         long[] votes = new long[sampleByPeer.size() + 2];
         int voteCount = 0;
         votes[voteCount++] = localMs;
         for (Sample sample : sampleByPeer.values()) {
-            votes[voteCount++] = sample.getVote(nowNs, localMs);
+            votes[voteCount++] = sample.getVote(nowNs, localMs, fallbackMs);
         }
-        Sample tieBreaker = previousMedian != null ? previousMedian : coordinatorSample;
+
         if (previousMedian != null && voteCount == 1) {
             return previousMedian.getVote(nowNs, localMs);
         } else if (tieBreaker != null && voteCount % 2 == 0) {
