@@ -47,7 +47,7 @@ final class ClusterSimulation {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterSimulation.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
     /** Above the longest exclusion of a worker, during which its slots may be missing. */
-    private static final Duration CAPACITY_TIMEOUT = Duration.ofSeconds(360);
+    private static final Duration CAPACITY_TIMEOUT = Duration.ofMinutes(6);
 
     private static final Duration CONDITION_INTERVAL = Duration.ofMillis(50);
 

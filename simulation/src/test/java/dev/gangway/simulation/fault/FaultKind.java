@@ -12,6 +12,8 @@ enum FaultKind {
     PARTITION,
     ONE_WAY_PARTITION,
     BROKEN_LINK,
+    /** A worker with appends in flight is replaced, and then reaches the log but no coordinator. */
+    ZOMBIE_WORKER,
     CONNECTION_RESET,
     PACKET_LOSS,
     CLOCK_JUMP,

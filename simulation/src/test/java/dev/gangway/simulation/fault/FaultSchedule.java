@@ -148,6 +148,7 @@ public final class FaultSchedule {
                                 ? network::cutOneWay
                                 : (first, second) -> network.cutOneWay(second, first));
             case BROKEN_LINK -> cutLinks(List.of(host), List.of(chooseHost()), network::cutLink);
+            case ZOMBIE_WORKER -> injectZombie(chooseElement(random, cluster.getWorkers()));
             case CONNECTION_RESET -> network.resetConnections(host, chooseHost());
             case PACKET_LOSS -> {
                 network.setLossProbability(random.nextDouble(0.05));
@@ -210,6 +211,16 @@ public final class FaultSchedule {
         LOG.info("Impairing the disk of {}", host);
         fault.accept(host.getDisk());
         scheduleRepair("repair the disk of " + host, host.getDisk()::clearFaults);
+    }
+
+    private void injectZombie(SimulatedHost worker) {
+        network.cutOneWay(worker, chooseElement(random, cluster.getLogNodes()));
+        runForMs(random.nextInt(150));
+        network.isolate(worker);
+        runForMs(1_500);
+        cluster.getLogNodes().forEach(peer -> network.healLink(worker, peer));
+        runForMs(random.nextInt(2_000));
+        simulator.getHosts().forEach(peer -> network.healLink(worker, peer));
     }
 
     private void injectOldDiskInMajority() {
