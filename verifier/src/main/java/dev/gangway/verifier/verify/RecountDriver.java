@@ -24,7 +24,9 @@ final class RecountDriver {
     /** Covers the disorder of unique rows within an epoch, and topics that publish a commit at different moments. */
     private static final long PUBLISH_MARGIN_MS = 1000;
 
-    private static final long MIN_STEP_MS = 500;
+    /** Each step waits for its slowest fetch, so short steps leave the cores idle on a real network. */
+    private static final long MIN_STEP_MS = 2000;
+
     private static final long TARGET_ROWS_PER_STEP = 2_000_000;
     private static final long MAX_VIOLATIONS = 100_000;
     private static final int MAX_CHECKPOINTS = 1000;
