@@ -9,7 +9,10 @@ public final class ByteReader {
     private int limit;
 
     public ByteReader wrap(byte[] array, int offset, int length) {
-        this.array = array;
+        // The G1 write barrier of a reference store has a memory fence, which waits for all pending cache misses.
+        if (this.array != array) {
+            this.array = array;
+        }
         position = offset;
         limit = offset + length;
         return this;

@@ -48,7 +48,10 @@ public final class DecodedEvent {
 
     /** Refers to the record's value without copying it. */
     public void setValue(byte[] array, int offset, int length) {
-        valueArray = array;
+        // Avoids the write barrier, as in ByteReader.wrap.
+        if (valueArray != array) {
+            valueArray = array;
+        }
         valueOffset = offset;
         valueLength = length;
     }
