@@ -2,7 +2,6 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.EntryCursor;
-import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.SegmentedHashTable;
 import java.util.Arrays;
 
@@ -18,26 +17,22 @@ import java.util.Arrays;
  * and a sweep removes the dead slots of the whole index each time the tail advances by 1/8.
  */
 final class IdSet extends SegmentedHashTable {
-    private static final int POSITION_BITS = 35;
+    private static final int POSITION_BITS = PAYLOAD_BITS;
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
-    private static final int HASH_UNIT = 1 << (POSITION_BITS - Integer.SIZE);
     private static final int PREFETCH_ID_COUNT = 128;
 
     private final long retentionMs;
-    private final EntryLog log = new EntryLog();
-    private final EntryCursor candidate = new EntryCursor(log);
+    private final IdLog log = new IdLog();
+    private final IdLog.Cursor candidate = log.createCursor();
     private long nextSweepPosition = 1L << Integer.SIZE;
 
     IdSet(long retentionMs) {
-        super(1);
         this.retentionMs = retentionMs;
     }
 
-    /** The part of the key's hash that a slot stores. It is never 0, so a used slot is not. */
     static int computeHash(byte[] array, int offset, int length) {
-        int hash = (int) Key.computeHash(array, offset, length) & -HASH_UNIT;
-        return hash == 0 ? HASH_UNIT : hash;
+        return truncateHash((int) Key.computeHash(array, offset, length));
     }
 
     long getIdCount() {
@@ -67,13 +62,13 @@ final class IdSet extends SegmentedHashTable {
 
     /** Removes the entries at or after {@code watermark}. */
     void undoFrom(long watermark) {
-        EntryCursor entry = new EntryCursor(log);
+        IdLog.Cursor entry = log.createCursor();
         entry.seekTime(watermark);
         long newTail = entry.getPosition();
         long deadPosition = log.getHeadPosition() - 1;
         for (; entry.getTime() != EntryCursor.END_TIME; entry.moveToNext()) {
             // An id's slot points to the last of its entries; the first removed one knows what to restore.
-            long previous = entry.getValue();
+            long previous = entry.getPreviousPosition();
             if (previous < newTail) {
                 int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
                 long[] segment = getSegment(hash);
@@ -144,25 +139,16 @@ final class IdSet extends SegmentedHashTable {
     }
 
     @Override
-    protected int collectLiveSlots(long[] segment, long[] words, int[] hashes) {
+    protected int collectLiveSlots(long[] segment, long[] liveSlots) {
         long head = log.getHeadPosition();
         long span = log.getTailPosition() - head;
         int liveCount = 0;
         for (int index = FIRST_SLOT_INDEX; index < segment.length; index++) {
             long slot = segment[index];
-            words[liveCount] = slot;
-            hashes[liveCount] = getHash(slot);
+            liveSlots[liveCount] = slot;
             // The sign bits stand for slot != 0 and position < tail. A branch on them would be unpredictable.
             liveCount += (int) (((slot | -slot) & (((slot - head) & POSITION_MASK) - span)) >>> 63);
         }
         return liveCount;
-    }
-
-    private static long encodeSlot(int hash, long position) {
-        return (long) hash << Integer.SIZE | (position & POSITION_MASK);
-    }
-
-    private static int getHash(long slot) {
-        return (int) (slot >>> Integer.SIZE) & -HASH_UNIT;
     }
 }

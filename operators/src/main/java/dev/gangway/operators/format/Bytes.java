@@ -28,6 +28,18 @@ public final class Bytes {
         LONG.set(array, offset, value);
     }
 
+    /** Reads 1 to 8 bytes as the low bytes of a long. */
+    public static long getPartialWord(byte[] array, int offset, int byteCount) {
+        if (offset <= array.length - Long.BYTES) {
+            return getLong(array, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * byteCount));
+        }
+        long word = 0;
+        for (int index = 0; index < byteCount; index++) {
+            word |= (array[offset + index] & 0xFFL) << (Byte.SIZE * index);
+        }
+        return word;
+    }
+
     public static int getInt(byte[] array, int offset) {
         return (int) INT.get(array, offset);
     }

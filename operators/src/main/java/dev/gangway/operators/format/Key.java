@@ -23,6 +23,7 @@ import java.util.Arrays;
 public final class Key {
     public static final int MAX_CONTENT_BYTES = JobSpec.MAX_KEY_BYTES;
     public static final int MAX_ENCODED_BYTES = MAX_CONTENT_BYTES + 2;
+    public static final int MAX_WORDS = (MAX_ENCODED_BYTES + Long.BYTES - 1) / Long.BYTES;
 
     private static final int UUID_TAG = 9;
     private static final int BYTES_TAG = 10;
@@ -32,7 +33,7 @@ public final class Key {
     private static final int MAX_SHORT_STRING_BYTES = 255 - SHORT_STRING_TAG;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private final byte[] bytes = new byte[MAX_ENCODED_BYTES];
+    private final byte[] bytes = new byte[MAX_WORDS * Long.BYTES];
     private int length = 1;
 
     /** The encoding, from offset 0. */
@@ -47,8 +48,9 @@ public final class Key {
     public Key setLong(long value) {
         long zigzag = Bytes.encodeZigzag(value);
         int byteCount = (71 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
-        bytes[0] = (byte) byteCount;
-        Bytes.putLong(bytes, 1, zigzag);
+        // Aligned words, since the CPU forwards a store only to a load that it contains.
+        Bytes.putLong(bytes, 0, zigzag << Byte.SIZE | byteCount);
+        Bytes.putLong(bytes, Long.BYTES, zigzag >>> (Long.SIZE - Byte.SIZE));
         length = 1 + byteCount;
         return this;
     }
@@ -90,6 +92,26 @@ public final class Key {
         return this;
     }
 
+    /** Copies an encoding that {@link #copyToWords} wrote. */
+    public Key setWords(long[] words, int offset) {
+        Bytes.putLong(bytes, 0, words[offset]);
+        length = getEncodedLength(bytes, 0);
+        for (int word = 1; word * Long.BYTES < length; word++) {
+            Bytes.putLong(bytes, word * Long.BYTES, words[offset + word]);
+        }
+        return this;
+    }
+
+    /** Copies an encoding to little-endian words, padded with zeros, and returns the index after the last word. */
+    public static int copyToWords(byte[] source, int offset, int encodedLength, long[] words, int wordIndex) {
+        int end = offset + encodedLength;
+        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
+            words[wordIndex++] = Bytes.getLong(source, offset);
+        }
+        words[wordIndex] = Bytes.getPartialWord(source, offset, end - offset);
+        return wordIndex + 1;
+    }
+
     private Key setContent(int tag, int headerBytes, byte[] source, int offset, int byteCount) {
         if (byteCount > MAX_CONTENT_BYTES) {
             throw new MalformedDataException("key has " + byteCount + " bytes; the limit is " + MAX_CONTENT_BYTES);
@@ -121,7 +143,10 @@ public final class Key {
 
     /** Requires {@link #isInteger()}. */
     public long getLong() {
-        return Bytes.decodeZigzag(getPartialWord(bytes, 1, length - 1));
+        long zigzag = Bytes.getLong(bytes, 0) >>> Byte.SIZE;
+        return Bytes.decodeZigzag(length > Long.BYTES
+                ? zigzag | (long) bytes[Long.BYTES] << (Long.SIZE - Byte.SIZE)
+                : zigzag & ((1L << Byte.SIZE * (length - 1)) - 1));
     }
 
     public boolean hasSameValue(Key other) {
@@ -139,7 +164,7 @@ public final class Key {
         for (; end - offset > Long.BYTES; offset += Long.BYTES) {
             hash = mixBits(hash ^ Bytes.getLong(source, offset));
         }
-        return mixBits(hash ^ getPartialWord(source, offset, end - offset));
+        return mixBits(hash ^ Bytes.getPartialWord(source, offset, end - offset));
     }
 
     public int computeKeyGroup(int keyGroupCount) {
@@ -155,17 +180,6 @@ public final class Key {
         value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
         value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
         return value ^ (value >>> 31);
-    }
-
-    private static long getPartialWord(byte[] source, int offset, int byteCount) {
-        if (byteCount > 0 && offset <= source.length - Long.BYTES) {
-            return Bytes.getLong(source, offset) & (-1L >>> (Long.SIZE - Byte.SIZE * byteCount));
-        }
-        long word = 0;
-        for (int index = 0; index < byteCount; index++) {
-            word |= (source[offset + index] & 0xFFL) << (Byte.SIZE * index);
-        }
-        return word;
     }
 
     /** Appends the UTF-8 text form: a decimal integer, the string, a lowercase UUID for 16 bytes, or hexadecimal. */

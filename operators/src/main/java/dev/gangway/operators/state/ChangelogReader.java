@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
 public final class ChangelogReader extends StateEntry {
     private final RecordCursor records = new RecordCursor();
     private final CRC32C crc = new CRC32C();
+    private byte[] array = NO_BYTES;
     private long baseTime;
     private int nextOffset;
     private int limit;
@@ -46,8 +47,7 @@ public final class ChangelogReader extends StateEntry {
         if (nextOffset >= limit) {
             return false;
         }
-        decodeEntry(nextOffset, baseTime);
-        nextOffset = getEndOffset();
+        nextOffset = decodeEntry(array, nextOffset, baseTime);
         return true;
     }
 }

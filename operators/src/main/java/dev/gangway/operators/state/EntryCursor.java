@@ -1,33 +1,48 @@
 package dev.gangway.operators.state;
 
 /**
- * A position in an {@link EntryLog}, and the entry there. At least 7 readable bytes follow the entry's key. At the end
- * of the log the time is {@link #END_TIME}, so a loop up to a time needs no second condition.
+ * A position in an {@link EntryLog}; a subclass decodes the entry there. At the end of the log the time is {@link
+ * #END_TIME}, so a loop up to a time needs no second condition.
  */
-public final class EntryCursor extends StateEntry {
+public abstract class EntryCursor {
     /** Above every effective time; adding a valid duration does not overflow. */
     public static final long END_TIME = 1L << 62;
 
+    /** The array, base time and length of the current page. */
+    protected byte[] array = StateEntry.NO_BYTES;
+
+    protected long baseTime;
+    protected int pageLength;
+
+    /** The time of the current entry, and the offset after it. */
+    protected long time = END_TIME;
+
+    protected int endOffset;
+
     private final EntryLog log;
     private long position;
-    private long baseTime;
-    private int pageLength;
 
-    /** Starts at the head of the log. */
-    public EntryCursor(EntryLog log) {
+    /** The cursor has no entry until it is positioned. */
+    protected EntryCursor(EntryLog log) {
         this.log = log;
-        seekPosition(log.getHeadPosition());
     }
 
-    public long getPosition() {
+    /** Decodes the entry at {@code offset} of {@link #array}, and sets {@link #time} and {@link #endOffset}. */
+    protected abstract void decodeEntry(int offset);
+
+    public final long getTime() {
+        return time;
+    }
+
+    public final long getPosition() {
         return position;
     }
 
     /** Moves to the first entry at or after {@code target}, which is an entry's position or an earlier tail position. */
-    public void seekPosition(long target) {
+    public final void seekPosition(long target) {
         position = Math.max(target, log.getHeadPosition());
         if (position >= log.getTailPosition()) {
-            array = NO_BYTES;
+            array = StateEntry.NO_BYTES;
             time = END_TIME;
             return;
         }
@@ -40,11 +55,11 @@ public final class EntryCursor extends StateEntry {
         array = page.array;
         baseTime = page.baseTime;
         pageLength = page.length;
-        decodeEntry(EntryLog.getPageOffset(position), baseTime);
+        decodeEntry(EntryLog.getPageOffset(position));
     }
 
     /** Moves to the first entry at or after {@code targetTime}. */
-    public void seekTime(long targetTime) {
+    public final void seekTime(long targetTime) {
         seekPosition(log.findPagePosition(targetTime));
         while (time < targetTime) {
             moveToNext();
@@ -52,18 +67,18 @@ public final class EntryCursor extends StateEntry {
     }
 
     /** Requires an entry. */
-    public void moveToNext() {
-        int offset = getEndOffset();
+    public final void moveToNext() {
+        int offset = endOffset;
         position = (position & -EntryLog.MAX_PAGE_BYTES) | offset;
         if (offset < pageLength) {
-            decodeEntry(offset, baseTime);
+            decodeEntry(offset);
         } else {
             seekPosition(position);
         }
     }
 
     /** Moves a cursor that reached the end of the log to the first entry that was appended since. */
-    public void resumeAtEnd() {
+    public final void resumeAtEnd() {
         if (time == END_TIME) {
             seekPosition(position);
         }

@@ -1,29 +1,31 @@
 package dev.gangway.operators.state;
 
 /**
- * An in-memory sequence of {@link StateEntry} in time order. It grows at the tail, expires at the head in whole pages,
- * and is truncated by an undo. {@link EntryCursor} reads it.
+ * An in-memory sequence of entries in time order. It grows at the tail, expires at the head in whole pages, and is
+ * truncated by an undo. A subclass defines the encoding of an entry, and an {@link EntryCursor} that reads it.
  *
  * <p>A position is {@code pageNumber << PAGE_BITS | offset}; it is positive, and increases with each entry. Pages start
  * small and grow with the log, so that a key group with few entries takes little memory.
  */
-public final class EntryLog {
+public abstract class EntryLog {
     static final int PAGE_BITS = 14;
     static final int MAX_PAGE_BYTES = 1 << PAGE_BITS;
 
     private static final int MIN_PAGE_BYTES = 512;
     private static final int PAGE_OVERHEAD_BYTES = 72;
 
-    /** Unused bytes at the end of each page, which let a reader load the end of a key as a whole long. */
+    /** Unused bytes at the end of each page, which let a key be read and written in whole longs. */
     private static final int PADDING_BYTES = Long.BYTES;
 
     /** Stands for the last page of an empty log, and fills the unused elements of the ring. Never written. */
     private static final Page NO_PAGE = new Page(StateEntry.NO_BYTES, Long.MIN_VALUE, 0);
 
     /** Consecutive entries. */
-    static final class Page {
-        final byte[] array;
-        final long baseTime;
+    public static final class Page {
+        public final byte[] array;
+
+        /** The time of the first entry. */
+        public final long baseTime;
 
         /** The total length of all earlier pages, released ones included. */
         final long precedingBytes;
@@ -38,6 +40,11 @@ public final class EntryLog {
             this.precedingBytes = precedingBytes;
             lastTime = baseTime;
         }
+
+        /** The offset after the last entry. */
+        public int getLength() {
+            return length;
+        }
     }
 
     private Page[] ring = {NO_PAGE};
@@ -46,6 +53,9 @@ public final class EntryLog {
     private long endPageNumber = 1;
     private long entryCount;
     private long memoryBytes;
+
+    /** Returns a cursor that has not been positioned. */
+    public abstract EntryCursor createCursor();
 
     /** No retained entry has a lower position. */
     public long getHeadPosition() {
@@ -80,27 +90,34 @@ public final class EntryLog {
         return lastPage.precedingBytes + lastPage.length - startBytes;
     }
 
-    /** Returns the position of the new entry. */
-    public long appendEntry(long time, long value, byte[] key, int keyOffset, int keyLength) {
+    /** Returns the last page, with room for {@code maxBytes}. The caller encodes an entry and calls {@link #commitEntry}. */
+    protected final Page reserveEntry(long time, int maxBytes) {
         Page page = lastPage;
         if (time < page.lastTime) {
             throw new IllegalStateException("time=" + time + " is below the last entry's time=" + page.lastTime);
         }
-        if (page.length + StateEntry.MAX_HEADER_BYTES + keyLength + PADDING_BYTES > page.array.length) {
-            page = appendPage(time);
-        }
-        int offset = page.length;
-        page.length =
-                StateEntry.encodeEntry(page.array, offset, time - page.baseTime, value, key, keyOffset, keyLength);
+        return page.length + maxBytes + PADDING_BYTES > page.array.length ? appendPage(time) : page;
+    }
+
+    /** Returns the position of the entry that ends at {@code endOffset} of the last page. */
+    protected final long commitEntry(long time, int endOffset) {
+        Page page = lastPage;
+        long position = (endPageNumber - 1) << PAGE_BITS | page.length;
+        page.length = endOffset;
         page.lastTime = time;
         page.entryCount++;
         entryCount++;
-        return (endPageNumber - 1) << PAGE_BITS | offset;
+        return position;
+    }
+
+    /** Whether {@link #releaseBefore} would free a page. */
+    public boolean canReleaseBefore(long time) {
+        return entryCount > 0 && getPage(firstPageNumber).lastTime < time;
     }
 
     /** Frees the pages whose entries are all below {@code time}. */
     public void releaseBefore(long time) {
-        while (entryCount > 0 && getPage(firstPageNumber).lastTime < time) {
+        while (canReleaseBefore(time)) {
             freePage(firstPageNumber++);
         }
         if (entryCount == 0) {
@@ -117,7 +134,7 @@ public final class EntryLog {
         if (entryCount == 0 || lastPage.lastTime < time) {
             return;
         }
-        EntryCursor cursor = new EntryCursor(this);
+        EntryCursor cursor = createCursor();
         int keptCount = 0;
         for (cursor.seekPosition((endPageNumber - 1) << PAGE_BITS); cursor.getTime() < time; cursor.moveToNext()) {
             lastPage.lastTime = cursor.getTime();
@@ -137,7 +154,7 @@ public final class EntryLog {
     }
 
     /** The position of the first page with an entry at or after {@code time}, or else the tail position. */
-    long findPagePosition(long time) {
+    public long findPagePosition(long time) {
         long low = firstPageNumber;
         long high = endPageNumber;
         while (low < high) {

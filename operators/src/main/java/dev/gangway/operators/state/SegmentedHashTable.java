@@ -4,11 +4,11 @@ import java.util.Arrays;
 
 /**
  * The storage of an open-addressing hash table that grows, shrinks and drops dead slots one small segment at a time, so
- * that no operation pauses. A subclass defines the content of a slot, and probes with the methods here.
+ * that no operation pauses. A subclass defines the payload of a slot, and probes with the methods here.
  *
  * <p>The leading bits of a 32-bit hash select a segment through a directory (extendible hashing), and the following
- * bits select the home slot for linear probing. A slot is {@code slotWords} longs, the first of which is 0 exactly if
- * the slot is empty. Nothing is deleted: a dead slot remains until its segment is full and is rebuilt. In a steady state
+ * bits select the home slot for linear probing. A slot is one long: 29 bits of the hash and a payload, or 0 if it is
+ * empty. A subclass either removes a slot, or leaves it dead until its segment is full and is rebuilt. In a steady state
  * a rebuild reuses the segment's array.
  *
  * <p>Invariant: every segment has an empty slot, so every probe terminates.
@@ -17,6 +17,9 @@ public abstract class SegmentedHashTable {
     /** The index of the first slot of a segment, after the header. */
     protected static final int FIRST_SLOT_INDEX = 3;
 
+    protected static final int PAYLOAD_BITS = 35;
+
+    private static final int HASH_UNIT = 1 << (PAYLOAD_BITS - Integer.SIZE);
     private static final int SLOT_COUNT_INDEX = 0;
     private static final int DEPTH_INDEX = 1;
     private static final int REMAINING_INSERTS_INDEX = 2;
@@ -26,9 +29,11 @@ public abstract class SegmentedHashTable {
     /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
     private static final int MAX_SEGMENT_WORDS = 32_000;
 
+    /** Most probes end within this many slots after the home slot. */
+    private static final int PREFETCH_DISTANCE = 5;
+
     private static final int MAX_DEPTH = 14;
     private static final int JITTER_MULTIPLIER = 0x9E3779B9;
-    private static final int CACHE_LINE_WORDS = 8;
     private static final int SEGMENT_OVERHEAD_BYTES = 24 + FIRST_SLOT_INDEX * Long.BYTES;
 
     private static final double MIN_FULL_LOAD = 0.68;
@@ -41,15 +46,16 @@ public abstract class SegmentedHashTable {
     /** The only segment of an empty table. It accepts no insert, so it is never written. */
     private static final long[] EMPTY_SEGMENT = {1, 0, 0, 0};
 
-    private static final ThreadLocal<LiveSlots> LIVE_SLOTS = ThreadLocal.withInitial(LiveSlots::new);
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-    /** The live slots of the segment that is being rebuilt. */
-    private static final class LiveSlots {
-        long[] words = new long[0];
-        int[] hashes = new int[0];
+    /** The buffers of a rebuild. */
+    private static final class Scratch {
+        long[] liveSlots = new long[0];
+
+        /** One bit for each index of the segment that is being filled. */
+        long[] usedBits = new long[0];
     }
 
-    private final int slotWords;
     private long[][] directory = {EMPTY_SEGMENT};
     private int directoryDepth;
     private int segmentCount = 1;
@@ -60,18 +66,26 @@ public abstract class SegmentedHashTable {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    protected SegmentedHashTable(int slotWords) {
-        this.slotWords = slotWords;
-    }
-
-    /**
-     * Copies the live slots of {@code segment} to the start of {@code words}, and their hashes to {@code hashes}. Both
-     * arrays are as long as the segment. Returns the number of live slots.
-     */
-    protected abstract int collectLiveSlots(long[] segment, long[] words, int[] hashes);
+    /** Copies the live slots of {@code segment} to {@code liveSlots}, which is as long, and returns their number. */
+    protected abstract int collectLiveSlots(long[] segment, long[] liveSlots);
 
     public final long getMemoryBytes() {
-        return slotCount == 0 ? 0 : slotCount * slotWords * Long.BYTES + (long) segmentCount * SEGMENT_OVERHEAD_BYTES;
+        return slotCount == 0 ? 0 : slotCount * Long.BYTES + (long) segmentCount * SEGMENT_OVERHEAD_BYTES;
+    }
+
+    /** The part of {@code hash} that a slot stores, which all other methods expect. It is never 0, so no used slot is. */
+    protected static int truncateHash(int hash) {
+        int truncated = hash & -HASH_UNIT;
+        return truncated == 0 ? HASH_UNIT : truncated;
+    }
+
+    /** Stores the low {@link #PAYLOAD_BITS} of {@code payload}. */
+    protected static long encodeSlot(int hash, long payload) {
+        return (long) hash << Integer.SIZE | (payload & ((1L << PAYLOAD_BITS) - 1));
+    }
+
+    protected static int getHash(long slot) {
+        return (int) (slot >>> Integer.SIZE) & -HASH_UNIT;
     }
 
     /** Loads the cache lines that probes for the given hashes will read. The short loop overlaps their misses. */
@@ -80,7 +94,7 @@ public abstract class SegmentedHashTable {
         for (int hashIndex = fromIndex; hashIndex < toIndex; hashIndex++) {
             long[] segment = getSegment(hashes[hashIndex]);
             int index = getHomeIndex(segment, hashes[hashIndex]);
-            sum += segment[index] + segment[Math.min(index + CACHE_LINE_WORDS, segment.length - 1)];
+            sum += segment[index] + segment[Math.min(index + PREFETCH_DISTANCE, segment.length - 1)];
         }
         prefetchSum = sum;
     }
@@ -89,13 +103,13 @@ public abstract class SegmentedHashTable {
         return directory[(int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth))];
     }
 
-    protected final int getHomeIndex(long[] segment, int hash) {
+    protected static int getHomeIndex(long[] segment, int hash) {
         long fraction = Integer.toUnsignedLong(hash << (int) segment[DEPTH_INDEX]);
-        return FIRST_SLOT_INDEX + (int) ((fraction * segment[SLOT_COUNT_INDEX]) >>> Integer.SIZE) * slotWords;
+        return FIRST_SLOT_INDEX + (int) ((fraction * segment[SLOT_COUNT_INDEX]) >>> Integer.SIZE);
     }
 
-    protected final int getNextIndex(long[] segment, int index) {
-        int next = index + slotWords;
+    protected static int getNextIndex(long[] segment, int index) {
+        int next = index + 1;
         return next == segment.length ? FIRST_SLOT_INDEX : next;
     }
 
@@ -114,7 +128,28 @@ public abstract class SegmentedHashTable {
             return emptyIndex;
         }
         rebuildSegment(hash);
-        return claimEmptySlot(getSegment(hash), hash);
+        long[] rebuilt = getSegment(hash);
+        int index = getHomeIndex(rebuilt, hash);
+        while (rebuilt[index] != 0) {
+            index = getNextIndex(rebuilt, index);
+        }
+        rebuilt[REMAINING_INSERTS_INDEX]--;
+        return index;
+    }
+
+    /** Empties the slot at {@code index}, and moves later slots of its cluster back so that probes still find them. */
+    protected static void removeSlot(long[] segment, int index) {
+        int emptyIndex = index;
+        for (int next = getNextIndex(segment, index); segment[next] != 0; next = getNextIndex(segment, next)) {
+            // As unsigned values, these differences are ordered like the distances along the wrapping probe sequence.
+            int homeDistance = next - getHomeIndex(segment, getHash(segment[next]));
+            if (Integer.toUnsignedLong(homeDistance) >= Integer.toUnsignedLong(next - emptyIndex)) {
+                segment[emptyIndex] = segment[next];
+                emptyIndex = next;
+            }
+        }
+        segment[emptyIndex] = 0;
+        segment[REMAINING_INSERTS_INDEX]++;
     }
 
     /** Rebuilds one segment, in round-robin order, and returns its {@link #getHashSpan}. */
@@ -147,12 +182,11 @@ public abstract class SegmentedHashTable {
 
     private void rebuildSegment(int hash) {
         long[] segment = getSegment(hash);
-        LiveSlots live = LIVE_SLOTS.get();
-        if (live.words.length < segment.length) {
-            live.words = new long[2 * segment.length];
-            live.hashes = new int[2 * segment.length];
+        Scratch scratch = SCRATCH.get();
+        if (scratch.liveSlots.length < segment.length) {
+            scratch.liveSlots = new long[2 * segment.length];
         }
-        int liveCount = slotCount == 0 ? 0 : collectLiveSlots(segment, live.words, live.hashes);
+        int liveCount = slotCount == 0 ? 0 : collectLiveSlots(segment, scratch.liveSlots);
         int depth = (int) segment[DEPTH_INDEX];
         long oldSlotCount = slotCount == 0 ? 0 : segment[SLOT_COUNT_INDEX];
         int newSlotCount = chooseSlotCount(liveCount);
@@ -160,37 +194,44 @@ public abstract class SegmentedHashTable {
                 || (liveCount > MIN_REUSED_LOAD * oldSlotCount && liveCount <= MAX_REUSED_LOAD * oldSlotCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
             segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(oldSlotCount, hash);
-        } else {
-            slotCount -= oldSlotCount;
-            if ((long) newSlotCount * slotWords > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
-                splitSegment(hash, depth, live.hashes, liveCount);
-            } else {
-                installSegment(hash, depth, newSlotCount);
-            }
+            fillSegment(segment, scratch, 0, liveCount);
+            return;
         }
-        insertLiveSlots(live.words, live.hashes, liveCount);
+        slotCount -= oldSlotCount;
+        if (newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
+            splitSegment(hash, depth, scratch, liveCount);
+        } else {
+            fillSegment(installSegment(hash, depth, newSlotCount), scratch, 0, liveCount);
+        }
     }
 
-    private void splitSegment(int hash, int depth, int[] liveHashes, int liveCount) {
+    private void splitSegment(int hash, int depth, Scratch scratch, int liveCount) {
         if (depth == directoryDepth) {
             long[][] doubled = new long[2 * directory.length][];
             Arrays.setAll(doubled, index -> directory[index / 2]);
             directory = doubled;
             directoryDepth++;
         }
-        int splitShift = Integer.SIZE - 1 - depth;
-        int upperCount = 0;
+        int splitBit = 1 << (Integer.SIZE - 1 - depth);
+        long[] liveSlots = scratch.liveSlots;
+        int lowerCount = 0;
         for (int index = 0; index < liveCount; index++) {
-            upperCount += (liveHashes[index] >>> splitShift) & 1;
+            long slot = liveSlots[index];
+            if ((getHash(slot) & splitBit) == 0) {
+                liveSlots[index] = liveSlots[lowerCount];
+                liveSlots[lowerCount++] = slot;
+            }
         }
-        installSegment(hash & ~(1 << splitShift), depth + 1, chooseSlotCount(liveCount - upperCount));
-        installSegment(hash | (1 << splitShift), depth + 1, chooseSlotCount(upperCount));
+        long[] lower = installSegment(hash & ~splitBit, depth + 1, chooseSlotCount(lowerCount));
+        fillSegment(lower, scratch, 0, lowerCount);
+        long[] upper = installSegment(hash | splitBit, depth + 1, chooseSlotCount(liveCount - lowerCount));
+        fillSegment(upper, scratch, lowerCount, liveCount);
         segmentCount++;
     }
 
     /** Creates the empty segment for all hashes that share {@code depth} leading bits with {@code hash}. */
-    private void installSegment(int hash, int depth, int segmentSlotCount) {
-        long[] segment = new long[FIRST_SLOT_INDEX + segmentSlotCount * slotWords];
+    private long[] installSegment(int hash, int depth, int segmentSlotCount) {
+        long[] segment = new long[FIRST_SLOT_INDEX + segmentSlotCount];
         segment[SLOT_COUNT_INDEX] = segmentSlotCount;
         segment[DEPTH_INDEX] = depth;
         segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(segmentSlotCount, hash);
@@ -198,27 +239,33 @@ public abstract class SegmentedHashTable {
         int first = (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth)) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
         slotCount += segmentSlotCount;
+        return segment;
     }
 
-    private void insertLiveSlots(long[] words, int[] hashes, int liveCount) {
-        for (int liveIndex = 0; liveIndex < liveCount; liveIndex++) {
-            long[] segment = getSegment(hashes[liveIndex]);
-            int index = claimEmptySlot(segment, hashes[liveIndex]);
-            int source = liveIndex * slotWords;
-            segment[index] = words[source];
-            for (int word = 1; word < slotWords; word++) {
-                segment[index + word] = words[source + word];
+    /** Inserts live slots into an empty segment. A bitmap finds each free index without an unpredictable branch. */
+    private static void fillSegment(long[] segment, Scratch scratch, int fromIndex, int toIndex) {
+        int lastWord = segment.length / Long.SIZE;
+        if (scratch.usedBits.length <= lastWord) {
+            scratch.usedBits = new long[2 * lastWord + 1];
+        }
+        long[] usedBits = scratch.usedBits;
+        long[] liveSlots = scratch.liveSlots;
+        Arrays.fill(usedBits, 0, lastWord, 0);
+        usedBits[lastWord] = -1L << segment.length;
+        usedBits[0] |= (1L << FIRST_SLOT_INDEX) - 1;
+        for (int liveIndex = fromIndex; liveIndex < toIndex; liveIndex++) {
+            long slot = liveSlots[liveIndex];
+            int home = getHomeIndex(segment, getHash(slot));
+            int word = home >>> 6;
+            long freeBits = ~usedBits[word] & (-1L << home);
+            while (freeBits == 0) {
+                word = word == lastWord ? 0 : word + 1;
+                freeBits = ~usedBits[word];
             }
+            usedBits[word] |= Long.lowestOneBit(freeBits);
+            segment[word * Long.SIZE + Long.numberOfTrailingZeros(freeBits)] = slot;
         }
-    }
-
-    private int claimEmptySlot(long[] segment, int hash) {
-        int index = getHomeIndex(segment, hash);
-        while (segment[index] != 0) {
-            index = getNextIndex(segment, index);
-        }
-        segment[REMAINING_INSERTS_INDEX]--;
-        return index;
+        segment[REMAINING_INSERTS_INDEX] -= toIndex - fromIndex;
     }
 
     /** Varies with {@code hash}, since segments that fill at the same rate would all be rebuilt in the same epochs. */

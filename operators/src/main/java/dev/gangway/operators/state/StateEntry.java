@@ -4,24 +4,24 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 
 /**
- * A flyweight over the unit of state, in memory and in changelogs: an effective time, a non-negative value whose
- * meaning the stage defines, and a key.
+ * A flyweight over the unit of a changelog: an effective time, a non-negative value whose meaning the stage defines,
+ * and a key.
  *
  * <p>Layout: the varint {@code (time - baseTime) << 1 | hasValue}; the value as a varint, unless it is 0; the key's
  * encoding. The page or batch that contains the entry stores {@code baseTime}.
  */
-public abstract class StateEntry {
-    static final int MAX_HEADER_BYTES = 2 * Bytes.MAX_VARINT_BYTES;
+public class StateEntry {
+    public static final int MAX_HEADER_BYTES = 2 * Bytes.MAX_VARINT_BYTES;
+
     static final byte[] NO_BYTES = new byte[0];
 
-    byte[] array = NO_BYTES;
-    long time;
+    private long time;
     private long value;
     private int keyOffset;
     private int keyLength;
 
     /** Returns the offset after the entry. */
-    static int encodeEntry(
+    public static int encodeEntry(
             byte[] target, int offset, long timeDelta, long value, byte[] key, int keyOffset, int keyLength) {
         int position = Bytes.putVarint(target, offset, timeDelta << 1 | (value == 0 ? 0 : 1));
         if (value != 0) {
@@ -31,9 +31,14 @@ public abstract class StateEntry {
         return position + keyLength;
     }
 
-    final void decodeEntry(int offset, long baseTime) {
-        long header = Bytes.getVarint(array, offset);
-        int position = offset + Bytes.getVarintSize(header);
+    /** Returns the offset after the entry. */
+    public final int decodeEntry(byte[] array, int offset, long baseTime) {
+        long header = array[offset];
+        int position = offset + 1;
+        if (header < 0) {
+            header = Bytes.getVarint(array, offset);
+            position = offset + Bytes.getVarintSize(header);
+        }
         time = baseTime + (header >>> 1);
         value = 0;
         if ((header & 1) != 0) {
@@ -42,10 +47,7 @@ public abstract class StateEntry {
         }
         keyOffset = position;
         keyLength = Key.getEncodedLength(array, position);
-    }
-
-    final int getEndOffset() {
-        return keyOffset + keyLength;
+        return position + keyLength;
     }
 
     public final long getTime() {
@@ -54,11 +56,6 @@ public abstract class StateEntry {
 
     public final long getValue() {
         return value;
-    }
-
-    /** The array that contains the key's encoding. */
-    public final byte[] getArray() {
-        return array;
     }
 
     public final int getKeyOffset() {

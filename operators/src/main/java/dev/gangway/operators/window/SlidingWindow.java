@@ -1,41 +1,46 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.EntryCursor;
-import dev.gangway.operators.state.EntryLog;
 import java.util.Arrays;
 
 /**
- * Moves a window end over a key group's entries, forwards or backwards, and enqueues the resulting count updates.
+ * Moves a window end over a key group's entries, forwards or backwards, and updates the counts.
  *
- * <p>Invariant: once the updates have run, a key's count for size S is the sum of its entries with an effective time
- * below {@code windowEnd} and an event time of at least {@code windowEnd - S}. One cursor is at the first entry that was
- * not added, and one for each size at the first that has not expired. Those skip late entries, which expire through the
- * {@link LateEntryIndex}. Window ends and sizes are multiples of the slide.
+ * <p>Invariant: a key's count for size S is the sum of its entries with an effective time below {@code windowEnd} and an
+ * event time of at least {@code windowEnd - S}. One cursor is at the first entry that was not added, and one for each
+ * size at the first that has not expired. Those skip late entries, which expire through the {@link LateEntryIndex}.
+ * Window ends and sizes are multiples of the slide.
  */
 final class SlidingWindow {
+    private final CountRecords records;
     private final long[] sizesMs;
     private final int largestSizeIndex;
-    private final EntryCursor addCursor;
-    private final EntryCursor[] expiryCursors;
-    private final EntryCursor lateCursor;
+    private final WindowLog.Cursor addCursor;
+    private final WindowLog.Cursor[] expiryCursors;
+    private final WindowLog.Cursor lateCursor;
     private final LateEntryIndex lateEntries = new LateEntryIndex();
 
     /** For each size, the lowest event time of a late entry that it counts. */
     private final long[] earliestLateTimes;
 
-    private long windowEnd;
-    private long visitedEntryCount;
+    /** For each size, the number of entries from its expiry cursor on whose counts were prefetched. */
+    private final int[] prefetchedCounts;
 
-    SlidingWindow(EntryLog log, long[] sizesMs, int largestSizeIndex, long windowEnd) {
+    private long windowEnd;
+    private long work;
+
+    SlidingWindow(WindowLog log, CountRecords records, long[] sizesMs, int largestSizeIndex, long windowEnd) {
+        this.records = records;
         this.sizesMs = sizesMs;
         this.largestSizeIndex = largestSizeIndex;
         this.windowEnd = windowEnd;
-        addCursor = new EntryCursor(log);
-        lateCursor = new EntryCursor(log);
-        expiryCursors = new EntryCursor[sizesMs.length];
-        Arrays.setAll(expiryCursors, unused -> new EntryCursor(log));
+        addCursor = log.createCursor();
+        lateCursor = log.createCursor();
+        expiryCursors = new WindowLog.Cursor[sizesMs.length];
+        Arrays.setAll(expiryCursors, unused -> log.createCursor());
         earliestLateTimes = new long[sizesMs.length];
         Arrays.fill(earliestLateTimes, EntryCursor.END_TIME);
+        prefetchedCounts = new int[sizesMs.length];
     }
 
     long getWindowEnd() {
@@ -47,13 +52,18 @@ final class SlidingWindow {
         return addCursor.getPosition();
     }
 
-    /** A measure of work: the number of times that a cursor has passed an entry. */
-    long getVisitedEntryCount() {
-        return visitedEntryCount;
+    /** The number of times that an entry or a record was visited. */
+    long getWork() {
+        return work;
     }
 
     long getMemoryBytes() {
         return lateEntries.getMemoryBytes();
+    }
+
+    /** False only if all counts are 0. An expired late entry keeps it true until its effective time leaves the window. */
+    boolean hasCounts() {
+        return expiryCursors[largestSizeIndex].getTime() < windowEnd;
     }
 
     /** No count changes while the window end is at most the returned time. */
@@ -96,35 +106,38 @@ final class SlidingWindow {
     /**
      * Moves the window end forwards, at most to the first one above {@link #findNextChangeTime}.
      *
-     * @param writeRows whether to enqueue a row for each key with an entry in the last slide
+     * @param targetEnd how far the following calls will move it; the counts that they update are prefetched
+     * @param writeRows whether to write a row for each key with an entry in the last slide
      */
-    void advanceTo(long newWindowEnd, boolean writeRows, CountUpdates updates) {
+    void advanceTo(long newWindowEnd, long targetEnd, boolean writeRows, WindowScratch scratch) {
         windowEnd = newWindowEnd;
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             long windowStart = windowEnd - sizesMs[sizeIndex];
-            updateOnTimeEntries(expiryCursors[sizeIndex], windowStart, sizeIndex, -1, updates);
+            expireOnTimeEntries(sizeIndex, targetEnd - sizesMs[sizeIndex], scratch.batch.prefetchAddresses);
             if (earliestLateTimes[sizeIndex] < windowStart) {
-                updateLateEntries(earliestLateTimes[sizeIndex], windowStart, sizeIndex, -1, updates);
+                updateLateEntries(earliestLateTimes[sizeIndex], windowStart, sizeIndex, -1);
                 earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
             }
         }
-        if (addCursor.getTime() < windowEnd) {
-            addEntries(writeRows, updates);
-            if (writeRows) {
-                updates.enqueueMarkedRows(windowEnd);
-            }
+        int markedCount = addEntries(writeRows, scratch);
+        for (int index = 0; index < markedCount; index++) {
+            records.writeRow(scratch.markedAddresses[index], windowEnd, scratch.rowWriter);
         }
     }
 
+    /** Writes the row of each key with a non-zero count. */
+    void writeAllRows(CountRowWriter rows) {
+        work += records.writeAllRows(largestSizeIndex, windowEnd, rows);
+    }
+
     /** Moves the window end backwards. The log must still have the entries of that window. */
-    void rewindTo(long newWindowEnd, CountUpdates updates) {
-        addCursor.seekTime(newWindowEnd);
-        for (; addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
-            long increment = addCursor.getValue();
+    void rewindTo(long newWindowEnd) {
+        for (addCursor.seekTime(newWindowEnd); addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
+            long increment = addCursor.getIncrement();
             long eventTime = addCursor.getTime() - Increments.getLatenessMs(increment);
             for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
                 if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                    updates.enqueueUpdate(addCursor, sizeIndex, -Increments.getCount(increment), false);
+                    records.addCount(addCursor.getAddress(), sizeIndex, -Increments.getCount(increment));
                 }
             }
             if (Increments.isLate(increment)) {
@@ -134,53 +147,67 @@ final class SlidingWindow {
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             long newStart = newWindowEnd - sizesMs[sizeIndex];
             long oldStart = windowEnd - sizesMs[sizeIndex];
-            expiryCursors[sizeIndex].seekTime(newStart);
-            updateOnTimeEntries(expiryCursors[sizeIndex], Math.min(oldStart, newWindowEnd), sizeIndex, 1, updates);
-            updateLateEntries(newStart, oldStart, sizeIndex, 1, updates);
+            WindowLog.Cursor cursor = expiryCursors[sizeIndex];
+            for (cursor.seekTime(newStart); cursor.getTime() < Math.min(oldStart, newWindowEnd); cursor.moveToNext()) {
+                records.addCount(cursor.getAddress(), sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()));
+            }
+            updateLateEntries(newStart, oldStart, sizeIndex, 1);
         }
         windowEnd = newWindowEnd;
         seekCursors();
     }
 
-    private void addEntries(boolean mark, CountUpdates updates) {
-        for (; addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
-            long increment = addCursor.getValue();
-            if (Increments.isLate(increment)) {
-                addLateEntry(mark, updates);
-            } else {
-                updates.enqueueUpdate(addCursor, CountTable.ALL_SIZES, Increments.getCount(increment), mark);
+    private void expireOnTimeEntries(int sizeIndex, long prefetchTime, int[] addresses) {
+        WindowLog.Cursor cursor = expiryCursors[sizeIndex];
+        int prefetchedCount = prefetchedCounts[sizeIndex];
+        for (long windowStart = windowEnd - sizesMs[sizeIndex]; cursor.getTime() < windowStart; cursor.moveToNext()) {
+            if (prefetchedCount == 0) {
+                prefetchedCount = cursor.peekAddresses(prefetchTime, addresses);
+                records.prefetchField(addresses, prefetchedCount, CountRecords.getCountField(sizeIndex));
+                work += prefetchedCount;
             }
-            visitedEntryCount++;
+            prefetchedCount--;
+            records.addCount(cursor.getAddress(), sizeIndex, -Increments.getOnTimeCount(cursor.getIncrement()));
         }
+        prefetchedCounts[sizeIndex] = prefetchedCount;
+    }
+
+    /** Returns the number of addresses that it marked and stored in {@link WindowScratch#markedAddresses}. */
+    private int addEntries(boolean mark, WindowScratch scratch) {
+        int markedCount = 0;
+        for (; addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
+            int address = addCursor.getAddress();
+            if (Increments.isLate(addCursor.getIncrement())) {
+                addLateEntry();
+            } else {
+                records.addToAllCounts(address, Increments.getOnTimeCount(addCursor.getIncrement()));
+            }
+            if (mark) {
+                scratch.setMarkedAddress(markedCount, address);
+                markedCount += records.markRecord(address);
+            }
+            work++;
+        }
+        return markedCount;
     }
 
     /** The largest size counts the entry, or {@link WindowRouter} would have dropped it. */
-    private void addLateEntry(boolean mark, CountUpdates updates) {
-        long eventTime = addCursor.getTime() - Increments.getLatenessMs(addCursor.getValue());
+    private void addLateEntry() {
+        long eventTime = addCursor.getTime() - Increments.getLatenessMs(addCursor.getIncrement());
         lateEntries.addEntry(eventTime, addCursor.getPosition());
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                updates.enqueueUpdate(addCursor, sizeIndex, 1, mark);
+                records.addCount(addCursor.getAddress(), sizeIndex, 1);
                 earliestLateTimes[sizeIndex] = Math.min(earliestLateTimes[sizeIndex], eventTime);
             }
         }
     }
 
-    /** Moves {@code cursor} to {@code toTime}, and adds ({@code sign} 1) or subtracts (-1) the entries that it passes. */
-    private void updateOnTimeEntries(EntryCursor cursor, long toTime, int sizeIndex, int sign, CountUpdates updates) {
-        for (; cursor.getTime() < toTime; cursor.moveToNext()) {
-            if (!Increments.isLate(cursor.getValue())) {
-                updates.enqueueUpdate(cursor, sizeIndex, sign * Increments.getCount(cursor.getValue()), false);
-            }
-            visitedEntryCount++;
-        }
-    }
-
-    private void updateLateEntries(long fromTime, long toTime, int sizeIndex, int sign, CountUpdates updates) {
+    private void updateLateEntries(long fromTime, long toTime, int sizeIndex, int delta) {
         lateEntries.visitPositions(fromTime, toTime, position -> {
             lateCursor.seekPosition(position);
-            updates.enqueueUpdate(lateCursor, sizeIndex, sign, false);
-            visitedEntryCount++;
+            records.addCount(lateCursor.getAddress(), sizeIndex, delta);
+            work++;
         });
     }
 }

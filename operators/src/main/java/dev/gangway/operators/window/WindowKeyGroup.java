@@ -2,8 +2,7 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.CountRowEncoder;
-import dev.gangway.operators.state.ChangelogReader;
-import dev.gangway.operators.state.EntryLog;
+import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -14,23 +13,16 @@ import dev.gangway.protocol.job.Watermarks;
  * row is due, so its work follows events and rows, not slides.
  */
 public final class WindowKeyGroup implements KeyGroupState {
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
-    /** Buffers that all key groups of a thread share. */
-    private static final class Scratch {
-        final ChangelogReader entry = new ChangelogReader();
-        final CountRowWriter rowWriter = new CountRowWriter();
-        final CountUpdates updates = new CountUpdates(rowWriter);
-    }
-
     private final int keyGroup;
     private final int sizeCount;
     private final long largestSizeMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
     private final CountRowEncoder rowEncoder;
-    private final EntryLog log = new EntryLog();
-    private final CountTables counts;
+    private final WindowLog log = new WindowLog();
+    private final WindowLog.Cursor releaseCursor = log.createCursor();
+    private final CountRecords records;
+    private final KeyIndex keys;
     private final SlidingWindow slidingWindow;
 
     /** The windows that end at or below this time start before the stage's history, and have no rows. */
@@ -62,18 +54,23 @@ public final class WindowKeyGroup implements KeyGroupState {
         slide = new Slide(window.slideMs());
         rowEncoder = CountRowEncoder.create(job, window);
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
-        counts = new CountTables(sizeCount, largestSizeIndex);
-        slidingWindow = new SlidingWindow(log, sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
+        records = new CountRecords(sizeCount);
+        keys = new KeyIndex(records);
+        slidingWindow = new SlidingWindow(log, records, sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
     }
 
-    /** Only enqueues the entries; {@link #emit} counts them. */
+    /** Finds the record of each entry's key, and enqueues the entries; {@link #emit} counts them. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
-        ChangelogReader entry = SCRATCH.get().entry;
-        entry.wrapBatch(batch, offset, length, Math.max(log.getLastTime() + 1, slidingWindow.getWindowEnd()));
-        while (entry.readNextEntry()) {
-            log.appendEntry(entry.getTime(), entry.getValue(), batch, entry.getKeyOffset(), entry.getKeyLength());
+        WindowScratch scratch = WindowScratch.getCurrent();
+        EntryBatch entries = scratch.batch;
+        scratch.entry.wrapBatch(batch, offset, length, Math.max(log.getLastTime() + 1, slidingWindow.getWindowEnd()));
+        while (entries.readEntries(scratch.entry, batch)) {
+            keys.acquireRecords(entries);
+            for (int index = 0; index < entries.entryCount; index++) {
+                log.appendEntry(entries.times[index], entries.increments[index], entries.addresses[index]);
+            }
         }
         slidingWindow.resumeCursors();
     }
@@ -113,10 +110,7 @@ public final class WindowKeyGroup implements KeyGroupState {
                     + " after the release of the windows below windowEnd=" + minWindowEnd);
         }
         if (windowEnd < slidingWindow.getWindowEnd()) {
-            CountUpdates updates = SCRATCH.get().updates;
-            updates.start(counts);
-            slidingWindow.rewindTo(windowEnd, updates);
-            updates.finish();
+            slidingWindow.rewindTo(windowEnd);
         }
         this.emittedThrough = emittedThrough;
         settledPosition = 0;
@@ -125,6 +119,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     @Override
     public void undo(long watermark) {
         rewind(Math.min(emittedThrough, watermark));
+        releaseCursor.seekTime(watermark);
+        releaseRecords(log.getTailPosition());
         log.truncateFrom(watermark);
         slidingWindow.seekCursors();
     }
@@ -133,8 +129,13 @@ public final class WindowKeyGroup implements KeyGroupState {
     public void release(long watermark) {
         minWindowEnd = Math.max(minWindowEnd, Math.min(slide.findStart(watermark), slidingWindow.getWindowEnd()));
         slidingWindow.releaseBefore(minWindowEnd);
-        log.releaseBefore(minWindowEnd - largestSizeMs);
-        counts.shrinkIncrementally();
+        long minTime = minWindowEnd - largestSizeMs;
+        if (log.canReleaseBefore(minTime)) {
+            releaseCursor.seekPosition(log.getHeadPosition());
+            releaseRecords(log.findPagePosition(minTime));
+            log.releaseBefore(minTime);
+        }
+        keys.shrinkIncrementally();
     }
 
     /** Every row with {@code window_end} up to the returned time is written. */
@@ -159,30 +160,34 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     @Override
     public long getMemoryBytes() {
-        return log.getMemoryBytes() + counts.getMemoryBytes() + slidingWindow.getMemoryBytes();
+        return log.getMemoryBytes() + records.getMemoryBytes() + keys.getMemoryBytes() + slidingWindow.getMemoryBytes();
+    }
+
+    /** Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, a page boundary. */
+    private void releaseRecords(long endPosition) {
+        EntryBatch entries = WindowScratch.getCurrent().batch;
+        while (releaseCursor.getPosition() < endPosition) {
+            int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, entries.addresses);
+            releaseCursor.skipEntries(addressCount);
+            keys.releaseRecords(entries, addressCount);
+        }
     }
 
     /** Returns whether no work is left up to {@code targetEnd}. It always advances by at least one window end. */
     private boolean advanceWindow(long targetEnd, long suppressedThrough, int maxWork, BatchSink rows) {
-        Scratch scratch = SCRATCH.get();
+        WindowScratch scratch = WindowScratch.getCurrent();
         CountRowWriter rowWriter = scratch.rowWriter;
-        CountUpdates updates = scratch.updates;
         rowWriter.start(rowEncoder, sizeCount, rows, keyGroup);
-        updates.start(counts);
-        long workLimit = slidingWindow.getVisitedEntryCount() + maxWork;
+        long workLimit = slidingWindow.getWork() + maxWork;
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {
             boolean hasRows = windowEnd > suppressedThrough;
-            slidingWindow.advanceTo(windowEnd, hasRows && !emitsEveryWindow, updates);
-            if (emitsEveryWindow) {
-                updates.flush();
-                if (hasRows) {
-                    counts.writeAllRows(windowEnd, rowWriter);
-                }
+            slidingWindow.advanceTo(windowEnd, targetEnd, hasRows && !emitsEveryWindow, scratch);
+            if (hasRows && emitsEveryWindow) {
+                slidingWindow.writeAllRows(rowWriter);
             }
             windowEnd = findNextWindowEnd(suppressedThrough);
-        } while (windowEnd <= targetEnd && slidingWindow.getVisitedEntryCount() + rowWriter.getRowCount() < workLimit);
-        updates.finish();
+        } while (windowEnd <= targetEnd && slidingWindow.getWork() + rowWriter.getRowCount() < workLimit);
         rowWriter.finish();
         rowCount += rowWriter.getRowCount();
         return windowEnd > targetEnd;
@@ -191,7 +196,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     /** The next window end at which a count changes or a row is due. */
     private long findNextWindowEnd(long suppressedThrough) {
         long time = slidingWindow.findNextChangeTime();
-        if (emitsEveryWindow && counts.countKeys() > 0) {
+        if (emitsEveryWindow && slidingWindow.hasCounts()) {
             time = Math.min(time, Math.max(slidingWindow.getWindowEnd(), suppressedThrough));
         }
         return slide.findEnd(time);

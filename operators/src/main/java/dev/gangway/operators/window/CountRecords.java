@@ -1,0 +1,124 @@
+package dev.gangway.operators.window;
+
+import java.util.Arrays;
+
+/**
+ * One record for each key that a key group's {@link WindowLog} refers to. Entries hold the record's address, so an
+ * update of a count costs one cache miss, and no hash or comparison.
+ *
+ * <p>Layout in longs: the number of entries that refer to the record, with the mark as its sign bit; one count for each
+ * window size; the key's words.
+ */
+final class CountRecords {
+    private static final long MARK_FLAG = Long.MIN_VALUE;
+
+    private final RecordPages pages = new RecordPages();
+    private final int sizeCount;
+
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    CountRecords(int sizeCount) {
+        this.sizeCount = sizeCount;
+    }
+
+    long getMemoryBytes() {
+        return pages.getMemoryBytes();
+    }
+
+    /** The index of a count among the longs of a record. */
+    static int getCountField(int sizeIndex) {
+        return 1 + sizeIndex;
+    }
+
+    /** The index of the key's first word among the longs of a record. */
+    int getKeyField() {
+        return 1 + sizeCount;
+    }
+
+    /** Loads the long at index {@code field} of each record. The short loop overlaps the cache misses. */
+    void prefetchField(int[] addresses, int addressCount, int field) {
+        long sum = 0;
+        for (int index = 0; index < addressCount; index++) {
+            sum += pages.getWords(addresses[index])[RecordPages.getOffset(addresses[index]) + field];
+        }
+        prefetchSum = sum;
+    }
+
+    /** Returns the address of a new record without references, whose counts are 0. */
+    int createRecord(long[] key, int keyStart, int keyEnd) {
+        int address = pages.allocateRecord(getKeyField() + keyEnd - keyStart);
+        long[] words = pages.getWords(address);
+        int offset = RecordPages.getOffset(address);
+        for (int field = 0; field < getKeyField(); field++) {
+            words[offset++] = 0;
+        }
+        for (int index = keyStart; index < keyEnd; index++) {
+            words[offset++] = key[index];
+        }
+        return address;
+    }
+
+    /** The first word of a key determines its length, so a shorter key differs before its record ends. */
+    boolean hasKey(int address, long[] key, int keyStart, int keyEnd) {
+        long[] words = pages.getWords(address);
+        int offset = RecordPages.getOffset(address) + getKeyField();
+        return words[offset] == key[keyStart]
+                && (keyEnd - keyStart == 1
+                        || Arrays.equals(words, offset, offset + keyEnd - keyStart, key, keyStart, keyEnd));
+    }
+
+    int computeKeyHash(int address) {
+        int offset = RecordPages.getOffset(address);
+        return KeyIndex.computeHash(
+                pages.getWords(address), offset + getKeyField(), offset + pages.getRecordWords(address));
+    }
+
+    /** Returns the new number of references. A record without references is passed to {@link #freeRecord}. */
+    long addReferences(int address, int delta) {
+        return pages.getWords(address)[RecordPages.getOffset(address)] += delta;
+    }
+
+    void freeRecord(int address) {
+        pages.freeRecord(address);
+    }
+
+    void addCount(int address, int sizeIndex, long delta) {
+        pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] += delta;
+    }
+
+    void addToAllCounts(int address, long delta) {
+        long[] words = pages.getWords(address);
+        int offset = RecordPages.getOffset(address);
+        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
+            words[offset + getCountField(sizeIndex)] += delta;
+        }
+    }
+
+    /** Marks the record as due for a row. Returns 1 if it had no mark, and otherwise 0. */
+    int markRecord(int address) {
+        long[] words = pages.getWords(address);
+        int offset = RecordPages.getOffset(address);
+        long header = words[offset];
+        words[offset] = header | MARK_FLAG;
+        return (int) (~header >>> (Long.SIZE - 1));
+    }
+
+    /** Writes the record's row, and removes its mark. */
+    void writeRow(int address, long windowEnd, CountRowWriter rows) {
+        long[] words = pages.getWords(address);
+        int offset = RecordPages.getOffset(address);
+        words[offset] &= ~MARK_FLAG;
+        rows.writeRow(words, offset + getCountField(0), offset + getKeyField(), windowEnd);
+    }
+
+    /** Writes the row of each record with a non-zero count for {@code sizeIndex}. Returns the number of records. */
+    long writeAllRows(int sizeIndex, long windowEnd, CountRowWriter rows) {
+        return pages.visitRecords(address -> {
+            if (pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] != 0) {
+                writeRow(address, windowEnd, rows);
+            }
+        });
+    }
+}

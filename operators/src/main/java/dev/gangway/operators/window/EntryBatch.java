@@ -1,0 +1,37 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.ChangelogReader;
+
+/** Reusable arrays for entries that are processed together, one step at a time, so that their cache misses overlap. */
+final class EntryBatch {
+    static final int CAPACITY = 256;
+
+    int entryCount;
+    final long[] times = new long[CAPACITY];
+    final long[] increments = new long[CAPACITY];
+    final int[] hashes = new int[CAPACITY];
+    final int[] addresses = new int[CAPACITY];
+    final int[] prefetchAddresses = new int[CAPACITY];
+
+    /** The key of entry i is {@code keyWords[keyStarts[i]]} up to {@code keyWords[keyStarts[i + 1]]}. */
+    final int[] keyStarts = new int[CAPACITY + 1];
+
+    final long[] keyWords = new long[CAPACITY * Key.MAX_WORDS];
+
+    /** Replaces the content with the next entries of {@code changelogBatch}. Returns false if there are none. */
+    boolean readEntries(ChangelogReader entry, byte[] changelogBatch) {
+        int count = 0;
+        int keyStart = 0;
+        for (; count < CAPACITY && entry.readNextEntry(); count++) {
+            times[count] = entry.getTime();
+            increments[count] = entry.getValue();
+            int keyEnd = Key.copyToWords(changelogBatch, entry.getKeyOffset(), entry.getKeyLength(), keyWords, keyStart);
+            hashes[count] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
+            keyStarts[count + 1] = keyEnd;
+            keyStart = keyEnd;
+        }
+        entryCount = count;
+        return count > 0;
+    }
+}

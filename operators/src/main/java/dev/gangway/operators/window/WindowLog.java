@@ -1,0 +1,101 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.EntryLog;
+
+/**
+ * The entries of a window key group in time order. Each is read once for each window size and twice more, so it has a
+ * fixed width and refers to its key by a {@link CountRecords} address.
+ *
+ * <p>Layout: one long with the time since the page's base time (20 bits), the {@link Increments} value (12) and the
+ * address (32). If the time or the value does not fit, the upper 32 bits are all set, and both follow as longs.
+ */
+final class WindowLog extends EntryLog {
+    private static final int TIME_SHIFT = 44;
+    private static final int INCREMENT_MASK = (1 << (TIME_SHIFT - Integer.SIZE)) - 1;
+    private static final long WIDE_ENTRY_FLAGS = -1L << Integer.SIZE;
+    private static final int WIDE_ENTRY_BYTES = 3 * Long.BYTES;
+
+    static final class Cursor extends EntryCursor {
+        private long increment;
+        private int address;
+
+        private Cursor(WindowLog log) {
+            super(log);
+        }
+
+        @Override
+        protected void decodeEntry(int offset) {
+            long word = Bytes.getLong(array, offset);
+            address = (int) word;
+            if (isWide(word)) {
+                time = Bytes.getLong(array, offset + Long.BYTES);
+                increment = Bytes.getLong(array, offset + 2 * Long.BYTES);
+                endOffset = offset + WIDE_ENTRY_BYTES;
+            } else {
+                time = baseTime + (word >>> TIME_SHIFT);
+                increment = (word >>> Integer.SIZE) & INCREMENT_MASK;
+                endOffset = offset + Long.BYTES;
+            }
+        }
+
+        long getIncrement() {
+            return increment;
+        }
+
+        int getAddress() {
+            return address;
+        }
+
+        /**
+         * Copies the addresses of the current entry and of following ones, without moving, and returns their number. It
+         * stops at {@code toTime}, at the end of the page, or when {@code addresses} is full. Requires an entry.
+         */
+        int peekAddresses(long toTime, int[] addresses) {
+            addresses[0] = address;
+            int count = 1;
+            for (int offset = endOffset; offset < pageLength && count < addresses.length; ) {
+                long word = Bytes.getLong(array, offset);
+                boolean wide = isWide(word);
+                if ((wide ? Bytes.getLong(array, offset + Long.BYTES) : baseTime + (word >>> TIME_SHIFT)) >= toTime) {
+                    break;
+                }
+                addresses[count++] = (int) word;
+                offset += wide ? WIDE_ENTRY_BYTES : Long.BYTES;
+            }
+            return count;
+        }
+
+        /** Moves past the {@code count} entries that {@link #peekAddresses} returned. */
+        void skipEntries(int count) {
+            for (int index = 0; index < count; index++) {
+                moveToNext();
+            }
+        }
+    }
+
+    @Override
+    public Cursor createCursor() {
+        return new Cursor(this);
+    }
+
+    void appendEntry(long time, long increment, int address) {
+        Page page = reserveEntry(time, WIDE_ENTRY_BYTES);
+        int offset = page.getLength();
+        long timeDelta = time - page.baseTime;
+        if (increment < INCREMENT_MASK && timeDelta >>> (Long.SIZE - TIME_SHIFT) == 0) {
+            Bytes.putLong(page.array, offset, timeDelta << TIME_SHIFT | increment << Integer.SIZE | address);
+            commitEntry(time, offset + Long.BYTES);
+        } else {
+            Bytes.putLong(page.array, offset, WIDE_ENTRY_FLAGS | address);
+            Bytes.putLong(page.array, offset + Long.BYTES, time);
+            Bytes.putLong(page.array, offset + 2 * Long.BYTES, increment);
+            commitEntry(time, offset + WIDE_ENTRY_BYTES);
+        }
+    }
+
+    private static boolean isWide(long word) {
+        return word >> Integer.SIZE == -1;
+    }
+}
