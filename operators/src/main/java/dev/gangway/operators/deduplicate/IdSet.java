@@ -20,7 +20,10 @@ final class IdSet extends SegmentedHashTable {
     private static final int POSITION_BITS = PAYLOAD_BITS;
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
-    private static final int PREFETCH_ID_COUNT = 128;
+    private static final int PREFETCH_ID_COUNT = 256;
+
+    /** Most ids are new, and the probe for one ends at an empty slot. */
+    private static final int PROBE_LENGTH = 6;
 
     private final long retentionMs;
     private final IdLog log = new IdLog();
@@ -52,7 +55,7 @@ final class IdSet extends SegmentedHashTable {
         for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
             int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
             sweepAheadOfTail();
-            prefetchSlots(batch.hashes, start, end);
+            prefetchSlots(batch.hashes, start, end, PROBE_LENGTH);
             for (int index = start; index < end; index++) {
                 batch.results[index] =
                         addId(batch.times[index], batch.hashes[index], batch.array, batch.offsets[index]);

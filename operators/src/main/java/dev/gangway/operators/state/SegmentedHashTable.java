@@ -29,9 +29,6 @@ public abstract class SegmentedHashTable {
     /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
     private static final int MAX_SEGMENT_WORDS = 32_000;
 
-    /** Most probes end within this many slots after the home slot. */
-    private static final int PREFETCH_DISTANCE = 5;
-
     private static final int MAX_DEPTH = 14;
     private static final int JITTER_MULTIPLIER = 0x9E3779B9;
     private static final int SEGMENT_OVERHEAD_BYTES = 24 + FIRST_SLOT_INDEX * Long.BYTES;
@@ -48,12 +45,21 @@ public abstract class SegmentedHashTable {
 
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-    /** The buffers of a rebuild. */
+    /** Buffers that all tables of a thread share. */
     private static final class Scratch {
         long[] liveSlots = new long[0];
 
         /** One bit for each index of the segment that is being filled. */
         long[] usedBits = new long[0];
+
+        private int[] prefetchTargets = new int[0];
+
+        int[] getPrefetchTargets(int length) {
+            if (prefetchTargets.length < length) {
+                prefetchTargets = new int[2 * length];
+            }
+            return prefetchTargets;
+        }
     }
 
     private long[][] directory = {EMPTY_SEGMENT};
@@ -88,19 +94,38 @@ public abstract class SegmentedHashTable {
         return (int) (slot >>> Integer.SIZE) & -HASH_UNIT;
     }
 
-    /** Loads the cache lines that probes for the given hashes will read. The short loop overlaps their misses. */
-    public final void prefetchSlots(int[] hashes, int fromIndex, int toIndex) {
-        long sum = 0;
-        for (int hashIndex = fromIndex; hashIndex < toIndex; hashIndex++) {
-            long[] segment = getSegment(hashes[hashIndex]);
+    /**
+     * Loads the cache lines that probes for the given hashes will read. The CPU overlaps as many misses as its reorder
+     * buffer holds, so the indexes are computed first, and the loop with the loads has few instructions.
+     *
+     * @param probeLength the number of slots after the home slot to load
+     */
+    protected final void prefetchSlots(int[] hashes, int fromIndex, int toIndex, int probeLength) {
+        int[] targets = SCRATCH.get().getPrefetchTargets(3 * (toIndex - fromIndex));
+        long[][] segments = directory;
+        int length = 0;
+        for (int hashIndex = fromIndex; hashIndex < toIndex; hashIndex++, length += 3) {
+            int directoryIndex = getDirectoryIndex(hashes[hashIndex]);
+            long[] segment = segments[directoryIndex];
             int index = getHomeIndex(segment, hashes[hashIndex]);
-            sum += segment[index] + segment[Math.min(index + PREFETCH_DISTANCE, segment.length - 1)];
+            targets[length] = directoryIndex;
+            targets[length + 1] = index;
+            targets[length + 2] = Math.min(index + probeLength, segment.length - 1);
+        }
+        long sum = 0;
+        for (int offset = 0; offset < length; offset += 3) {
+            long[] segment = segments[targets[offset]];
+            sum += segment[targets[offset + 1]] + segment[targets[offset + 2]];
         }
         prefetchSum = sum;
     }
 
     protected final long[] getSegment(int hash) {
-        return directory[(int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth))];
+        return directory[getDirectoryIndex(hash)];
+    }
+
+    private int getDirectoryIndex(int hash) {
+        return (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth));
     }
 
     protected static int getHomeIndex(long[] segment, int hash) {
@@ -236,7 +261,7 @@ public abstract class SegmentedHashTable {
         segment[DEPTH_INDEX] = depth;
         segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(segmentSlotCount, hash);
         int directorySpan = 1 << (directoryDepth - depth);
-        int first = (int) (Integer.toUnsignedLong(hash) >>> (Integer.SIZE - directoryDepth)) & -directorySpan;
+        int first = getDirectoryIndex(hash) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
         slotCount += segmentSlotCount;
         return segment;

@@ -33,7 +33,7 @@ final class CountRecords {
     }
 
     /** The index of the key's first word among the longs of a record. */
-    int getKeyField() {
+    private int getKeyField() {
         return 1 + sizeCount;
     }
 
@@ -42,6 +42,18 @@ final class CountRecords {
         long sum = 0;
         for (int index = 0; index < addressCount; index++) {
             sum += pages.getWords(addresses[index])[RecordPages.getOffset(addresses[index]) + field];
+        }
+        prefetchSum = sum;
+    }
+
+    /** Loads each record up to the first word of its key. */
+    void prefetchRecords(int[] addresses, int addressCount) {
+        int keyField = getKeyField();
+        long sum = 0;
+        for (int index = 0; index < addressCount; index++) {
+            long[] words = pages.getWords(addresses[index]);
+            int offset = RecordPages.getOffset(addresses[index]);
+            sum += words[offset] + words[offset + keyField];
         }
         prefetchSum = sum;
     }
@@ -91,7 +103,12 @@ final class CountRecords {
     void addToAllCounts(int address, long delta) {
         long[] words = pages.getWords(address);
         int offset = RecordPages.getOffset(address);
-        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
+        // Entering a compiled loop costs more than two additions.
+        words[offset + getCountField(0)] += delta;
+        if (sizeCount > 1) {
+            words[offset + getCountField(1)] += delta;
+        }
+        for (int sizeIndex = 2; sizeIndex < sizeCount; sizeIndex++) {
             words[offset + getCountField(sizeIndex)] += delta;
         }
     }

@@ -9,6 +9,7 @@ import dev.gangway.operators.state.SegmentedHashTable;
 final class KeyIndex extends SegmentedHashTable {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int NO_ADDRESS = -1;
+    private static final int PROBE_LENGTH = 4;
 
     private final CountRecords records;
     private long keyCount;
@@ -28,7 +29,7 @@ final class KeyIndex extends SegmentedHashTable {
     /** Sets the address of each entry of {@code batch}, and adds a reference to that record, which may be new. */
     void acquireRecords(EntryBatch batch) {
         int entryCount = batch.entryCount;
-        prefetchSlots(batch.hashes, 0, entryCount);
+        prefetchSlots(batch.hashes, 0, entryCount, PROBE_LENGTH);
         int candidateCount = 0;
         for (int index = 0; index < entryCount; index++) {
             int address = findCandidate(batch.hashes[index]);
@@ -36,8 +37,7 @@ final class KeyIndex extends SegmentedHashTable {
             batch.prefetchAddresses[candidateCount] = address;
             candidateCount += address == NO_ADDRESS ? 0 : 1;
         }
-        records.prefetchField(batch.prefetchAddresses, candidateCount, 0);
-        records.prefetchField(batch.prefetchAddresses, candidateCount, records.getKeyField());
+        records.prefetchRecords(batch.prefetchAddresses, candidateCount);
         for (int index = 0; index < entryCount; index++) {
             int address = batch.addresses[index];
             int keyStart = batch.keyStarts[index];
@@ -63,7 +63,7 @@ final class KeyIndex extends SegmentedHashTable {
         for (int index = 0; index < unusedCount; index++) {
             batch.hashes[index] = records.computeKeyHash(addresses[index]);
         }
-        prefetchSlots(batch.hashes, 0, unusedCount);
+        prefetchSlots(batch.hashes, 0, unusedCount, PROBE_LENGTH);
         for (int index = 0; index < unusedCount; index++) {
             removeRecord(batch.hashes[index], addresses[index]);
         }
