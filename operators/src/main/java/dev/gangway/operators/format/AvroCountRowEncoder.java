@@ -7,8 +7,7 @@ import org.apache.avro.Schema;
 
 /** The key has the type of the input field, without its null branch. All other fields are longs. */
 final class AvroCountRowEncoder implements CountRowEncoder {
-    private final ByteWriter row = new ByteWriter(64);
-    private final ByteWriter keyContent = new ByteWriter(64);
+    private final LengthPrefix keyLength = new LengthPrefix();
     private final Schema.Type keyType;
     private final List<Key> enumSymbols;
     private final int sizeCount;
@@ -22,30 +21,30 @@ final class AvroCountRowEncoder implements CountRowEncoder {
     }
 
     @Override
-    public ByteWriter encodeRow(Key key, long windowEnd, long[] counts) {
-        row.clear();
-        writeKey(key);
+    public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
+        if (keyType == Schema.Type.LONG || keyType == Schema.Type.INT) {
+            row.writeZigzag(key.getLong());
+        } else {
+            writeNonIntegerKey(key, row);
+        }
         row.writeZigzag(windowEnd);
         for (int index = 0; index < sizeCount; index++) {
-            row.writeZigzag(counts[index]);
+            row.writeZigzag(counts[countsOffset + index]);
         }
-        return row;
     }
 
-    private void writeKey(Key key) {
+    private void writeNonIntegerKey(Key key, ByteWriter row) {
         switch (keyType) {
-            case INT, LONG -> row.writeZigzag(key.getLong());
             case FIXED -> key.writeContent(row);
             case ENUM -> row.writeZigzag(findSymbolIndex(key));
             default -> {
-                keyContent.clear();
+                keyLength.beginContent(row);
                 if (keyType == Schema.Type.STRING) {
-                    key.writeText(keyContent);
+                    key.writeText(row);
                 } else {
-                    key.writeContent(keyContent);
+                    key.writeContent(row);
                 }
-                row.writeZigzag(keyContent.getLength());
-                row.writeBytes(keyContent.getArray(), 0, keyContent.getLength());
+                keyLength.endContent(row);
             }
         }
     }

@@ -14,9 +14,9 @@ public interface CountRowEncoder {
     }
 
     /**
-     * Returns the row's value in a buffer that the next call overwrites.
+     * Appends the row's value to {@code row}.
      *
-     * @param counts begins with one count for each element of {@code Window.sizesMs()}, in that order
+     * @param counts has one count for each element of {@code Window.sizesMs()} from {@code countsOffset} on
      */
-    ByteWriter encodeRow(Key key, long windowEnd, long[] counts);
+    void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row);
 }

@@ -5,7 +5,6 @@ import dev.gangway.protocol.job.JobSpec;
 
 /** An integer key is a JSON number, whether the input had {@code 42} or {@code "42"}. Any other key is a string. */
 final class JsonCountRowEncoder implements CountRowEncoder {
-    private final ByteWriter row = new ByteWriter(128);
     private final byte[] keyPrefix;
     private final byte[] windowEndPrefix = encodeFieldPrefix(',', "window_end");
     private final byte[][] countPrefixes;
@@ -28,25 +27,23 @@ final class JsonCountRowEncoder implements CountRowEncoder {
     }
 
     @Override
-    public ByteWriter encodeRow(Key key, long windowEnd, long[] counts) {
-        row.clear();
+    public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
         row.writeBytes(keyPrefix);
         if (key.isInteger()) {
             key.writeText(row);
         } else {
-            writeString(key);
+            writeString(key, row);
         }
         row.writeBytes(windowEndPrefix);
         row.writeDecimal(windowEnd);
         for (int index = 0; index < countPrefixes.length; index++) {
             row.writeBytes(countPrefixes[index]);
-            row.writeDecimal(counts[index]);
+            row.writeDecimal(counts[countsOffset + index]);
         }
         row.writeByte('}');
-        return row;
     }
 
-    private void writeString(Key key) {
+    private void writeString(Key key, ByteWriter row) {
         row.writeByte('"');
         int start = row.getLength();
         key.writeText(row);

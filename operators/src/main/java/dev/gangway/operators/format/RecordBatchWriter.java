@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class RecordBatchWriter {
     public static final int SPLIT_BYTES = 512 * 1024;
 
-    /** The length prefix, attributes, timestamp delta, offset delta, key length, value length and header count. */
-    private static final int MAX_RECORD_OVERHEAD_BYTES = 5 + 1 + 1 + 5 + 5 + 5 + 1;
+    /** Above the size of a record without its value, and of a whole count row. */
+    private static final int MAX_SMALL_RECORD_BYTES = 32 * 1024;
+
+    private static final byte NULL_LENGTH = 1;
 
     private final ByteWriter batch = new ByteWriter(1024);
-    private final ByteWriter keyText = new ByteWriter(64);
+    private final LengthPrefix recordLength = new LengthPrefix();
+    private final LengthPrefix keyLength = new LengthPrefix();
+    private final LengthPrefix valueLength = new LengthPrefix();
     private final CRC32C crc = new CRC32C();
     private @Nullable BatchSink sink;
     private int partition;
@@ -39,38 +43,20 @@ public final class RecordBatchWriter {
     }
 
     /** Appends a row whose record key is the text form of {@code key}, or null. */
-    public void appendRow(@Nullable Key key, byte[] value, int valueOffset, int valueLength) {
-        keyText.clear();
-        if (key != null) {
-            key.writeText(keyText);
-        }
-        int keyLength = keyText.getLength();
-        int maxRecordBytes = MAX_RECORD_OVERHEAD_BYTES + keyLength + valueLength;
-        if (batch.getLength() + maxRecordBytes > SPLIT_BYTES) {
-            finish();
-        }
-        long offsetDeltaField = Bytes.encodeZigzag(recordCount++);
-        long keyLengthField = Bytes.encodeZigzag(key == null ? -1 : keyLength);
-        long valueLengthField = Bytes.encodeZigzag(valueLength);
-        int bodyBytes = 3
-                + Bytes.getVarintSize(offsetDeltaField)
-                + Bytes.getVarintSize(keyLengthField)
-                + keyLength
-                + Bytes.getVarintSize(valueLengthField)
-                + valueLength;
+    public void appendRow(@Nullable Key key, byte[] value, int offset, int length) {
+        beginRecord(key, length);
+        batch.writeZigzag(length);
+        batch.writeBytes(value, offset, length);
+        endRecord();
+    }
 
-        int position = batch.reserveBytes(maxRecordBytes);
-        byte[] array = batch.getArray();
-        position = Bytes.putVarint(array, position, Bytes.encodeZigzag(bodyBytes));
-        array[position++] = 0; // attributes
-        array[position++] = 0; // timestamp delta
-        position = Bytes.putVarint(array, position, offsetDeltaField);
-        position = Bytes.putVarint(array, position, keyLengthField);
-        System.arraycopy(keyText.getArray(), 0, array, position, keyLength);
-        position = Bytes.putVarint(array, position + keyLength, valueLengthField);
-        System.arraycopy(value, valueOffset, array, position, valueLength);
-        array[position + valueLength] = 0; // header count
-        batch.truncate(position + valueLength + 1);
+    /** Appends a count row, which {@code encoder} writes directly into the batch. */
+    public void appendCountRow(CountRowEncoder encoder, Key key, long windowEnd, long[] counts, int countsOffset) {
+        beginRecord(key, 0);
+        valueLength.beginContent(batch);
+        encoder.writeRow(key, windowEnd, counts, countsOffset, batch);
+        valueLength.endContent(batch);
+        endRecord();
     }
 
     public void appendRow(@Nullable Key key, ByteWriter value) {
@@ -98,6 +84,30 @@ public final class RecordBatchWriter {
         Bytes.putIntBigEndian(array, RecordBatches.CRC_OFFSET, (int) crc.getValue());
         Objects.requireNonNull(sink, "start was not called").write(partition, array, 0, length);
         resetBatch();
+    }
+
+    private void beginRecord(@Nullable Key key, int knownValueBytes) {
+        if (batch.getLength() + knownValueBytes > SPLIT_BYTES - MAX_SMALL_RECORD_BYTES) {
+            finish();
+        }
+        recordLength.beginContent(batch);
+        // The attributes and the timestamp delta are 0.
+        int offset = batch.reserveBytes(2);
+        batch.getArray()[offset] = 0;
+        batch.getArray()[offset + 1] = 0;
+        batch.writeZigzag(recordCount++);
+        if (key == null) {
+            batch.writeByte(NULL_LENGTH);
+        } else {
+            keyLength.beginContent(batch);
+            key.writeText(batch);
+            keyLength.endContent(batch);
+        }
+    }
+
+    private void endRecord() {
+        batch.writeByte(0); // header count
+        recordLength.endContent(batch);
     }
 
     private void resetBatch() {

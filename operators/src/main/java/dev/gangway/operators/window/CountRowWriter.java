@@ -12,25 +12,18 @@ final class CountRowWriter {
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
     private @Nullable CountRowEncoder encoder;
-    private long[] counts = new long[0];
     private long rowCount;
 
-    void start(CountRowEncoder encoder, int sizeCount, BatchSink rows, int keyGroup) {
+    void start(CountRowEncoder encoder, BatchSink rows, int keyGroup) {
         this.encoder = encoder;
-        if (counts.length < sizeCount) {
-            counts = new long[sizeCount];
-        }
         rowCount = 0;
         batches.start(rows, keyGroup, 0);
     }
 
     /** The counts run from {@code countsOffset} to {@code keyOffset}, where the key's words start. */
     void writeRow(long[] words, int countsOffset, int keyOffset, long windowEnd) {
-        for (int index = countsOffset; index < keyOffset; index++) {
-            counts[index - countsOffset] = words[index];
-        }
         key.setWords(words, keyOffset);
-        batches.appendRow(key, Objects.requireNonNull(encoder).encodeRow(key, windowEnd, counts));
+        batches.appendCountRow(Objects.requireNonNull(encoder), key, windowEnd, words, countsOffset);
         batches.setTimestampMs(Math.max(0, windowEnd));
         rowCount++;
     }

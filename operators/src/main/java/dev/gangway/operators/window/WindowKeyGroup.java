@@ -14,7 +14,6 @@ import dev.gangway.protocol.job.Watermarks;
  */
 public final class WindowKeyGroup implements KeyGroupState {
     private final int keyGroup;
-    private final int sizeCount;
     private final long largestSizeMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
@@ -48,13 +47,12 @@ public final class WindowKeyGroup implements KeyGroupState {
             }
         }
         this.keyGroup = keyGroup;
-        sizeCount = sizesMs.length;
         largestSizeMs = window.findLargestSizeMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
         slide = new Slide(window.slideMs());
         rowEncoder = CountRowEncoder.create(job, window);
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
-        records = new CountRecords(sizeCount);
+        records = new CountRecords(sizesMs.length);
         keys = new KeyIndex(records);
         slidingWindow = new SlidingWindow(log, records, sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
@@ -177,7 +175,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     private boolean advanceWindow(long targetEnd, long suppressedThrough, int maxWork, BatchSink rows) {
         WindowScratch scratch = WindowScratch.getCurrent();
         CountRowWriter rowWriter = scratch.rowWriter;
-        rowWriter.start(rowEncoder, sizeCount, rows, keyGroup);
+        rowWriter.start(rowEncoder, rows, keyGroup);
         long workLimit = slidingWindow.getWork() + maxWork;
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {

@@ -88,7 +88,8 @@ class AvroFormatTest {
         Key key = decodeHex(EventDecoder.create(job), inputHex + "02 04").getWindowKey(0);
 
         assertThat(key.formatText()).isEqualTo(expectedText);
-        ByteWriter row = CountRowEncoder.create(job, job.windows().get(0)).encodeRow(key, 3, new long[] {4});
+        ByteWriter row = new ByteWriter(0);
+        CountRowEncoder.create(job, job.windows().get(0)).writeRow(key, 3, new long[] {4}, 0, row);
         assertThat(HexFormat.of().formatHex(row.toByteArray())).isEqualTo(expectedHex + "0608");
     }
 

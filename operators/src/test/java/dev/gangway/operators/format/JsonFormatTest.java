@@ -136,7 +136,8 @@ class JsonFormatTest {
     @ValueSource(strings = {"-42", "\"caf\u00e9\"", "\"a\\\"b\\\\c\\n\""})
     void countRowRepeatsTheKey(String card) {
         Key key = decodeEvent(card, "0").getWindowKey(0);
-        ByteWriter row = CountRowEncoder.create(job, job.windows().get(0)).encodeRow(key, 1000, new long[] {2});
+        ByteWriter row = new ByteWriter(0);
+        CountRowEncoder.create(job, job.windows().get(0)).writeRow(key, 1000, new long[] {2}, 0, row);
         assertThat(new String(row.toByteArray(), UTF_8))
                 .isEqualTo("{\"card\":" + card + ",\"window_end\":1000,\"count_10s\":2}");
     }
