@@ -54,7 +54,7 @@ public final class ByteWriter {
 
     public void writeBytes(byte[] source, int offset, int byteCount) {
         int start = reserveBytes(byteCount);
-        System.arraycopy(source, offset, array, start, byteCount);
+        Bytes.copyPadded(source, offset, array, start, byteCount);
     }
 
     /** Little-endian. */

@@ -40,6 +40,23 @@ public final class Bytes {
         return word;
     }
 
+    /**
+     * Copies between two arrays, and may overwrite up to 15 bytes after the target range. For the few bytes of a key,
+     * whole words are faster than {@link System#arraycopy}, whose masked stores are not forwarded to later loads.
+     */
+    public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        int room = Math.min(source.length - sourceOffset, target.length - targetOffset);
+        if (length <= Long.BYTES && room >= Long.BYTES) {
+            putLong(target, targetOffset, getLong(source, sourceOffset));
+        } else if (length <= 3 * Long.BYTES && room >= 3 * Long.BYTES) {
+            putLong(target, targetOffset, getLong(source, sourceOffset));
+            putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+            putLong(target, targetOffset + 2 * Long.BYTES, getLong(source, sourceOffset + 2 * Long.BYTES));
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
+    }
+
     public static int getInt(byte[] array, int offset) {
         return (int) INT.get(array, offset);
     }

@@ -79,8 +79,11 @@ public final class Key {
 
     /** Throws {@link MalformedDataException} above {@link #MAX_CONTENT_BYTES}. */
     public Key setBytes(byte[] source, int offset, int byteCount) {
-        if (byteCount == KeyText.UUID_BYTES || byteCount == 0) {
-            return setContent(byteCount == 0 ? EMPTY_BYTES_TAG : UUID_TAG, 1, source, offset, byteCount);
+        if (byteCount == KeyText.UUID_BYTES) {
+            return setUuid(Bytes.getLong(source, offset), Bytes.getLong(source, offset + Long.BYTES));
+        }
+        if (byteCount == 0) {
+            return setContent(EMPTY_BYTES_TAG, 1, source, offset, 0);
         }
         return setContent(BYTES_TAG, 2, source, offset, byteCount);
     }
@@ -112,13 +115,22 @@ public final class Key {
         return wordIndex + 1;
     }
 
+    /** The arguments are the first and the last 8 bytes, little-endian. */
+    Key setUuid(long first, long second) {
+        Bytes.putLong(bytes, 0, first << Byte.SIZE | UUID_TAG);
+        Bytes.putLong(bytes, Long.BYTES, second << Byte.SIZE | first >>> (Long.SIZE - Byte.SIZE));
+        Bytes.putLong(bytes, 2 * Long.BYTES, second >>> (Long.SIZE - Byte.SIZE));
+        length = 1 + KeyText.UUID_BYTES;
+        return this;
+    }
+
     private Key setContent(int tag, int headerBytes, byte[] source, int offset, int byteCount) {
         if (byteCount > MAX_CONTENT_BYTES) {
             throw new MalformedDataException("key has " + byteCount + " bytes; the limit is " + MAX_CONTENT_BYTES);
         }
         bytes[0] = (byte) tag;
         bytes[1] = (byte) (byteCount - 1);
-        System.arraycopy(source, offset, bytes, headerBytes, byteCount);
+        Bytes.copyPadded(source, offset, bytes, headerBytes, byteCount);
         length = headerBytes + byteCount;
         return this;
     }

@@ -20,14 +20,14 @@ public class StateEntry {
     private int keyOffset;
     private int keyLength;
 
-    /** Returns the offset after the entry. */
+    /** Returns the offset after the entry. The bytes after it may be overwritten. */
     public static int encodeEntry(
             byte[] target, int offset, long timeDelta, long value, byte[] key, int keyOffset, int keyLength) {
         int position = Bytes.putVarint(target, offset, timeDelta << 1 | (value == 0 ? 0 : 1));
         if (value != 0) {
             position = Bytes.putVarint(target, position, value);
         }
-        System.arraycopy(key, keyOffset, target, position, keyLength);
+        Bytes.copyPadded(key, keyOffset, target, position, keyLength);
         return position + keyLength;
     }
 

@@ -70,7 +70,7 @@ final class TimeBucket {
         int timeIndex = (int) (effectiveTime - startTime);
         Bytes.putInt(array, length, Bytes.getInt(array, timeIndex * Integer.BYTES));
         Bytes.putInt(array, length + Integer.BYTES, recordLength);
-        System.arraycopy(record, offset, array, recordOffset, recordLength);
+        Bytes.copyPadded(record, offset, array, recordOffset, recordLength);
         Bytes.putInt(array, timeIndex * Integer.BYTES, recordOffset);
         heldMask |= 1 << timeIndex;
         length = newLength;

@@ -67,7 +67,7 @@ final class CountCombiner {
         Bytes.putLong(array, entry + INTERVAL_OFFSET, intervalStart);
         Bytes.putLong(array, entry + TIME_OFFSET, time);
         Bytes.putLong(array, entry + INCREMENT_OFFSET, increment);
-        System.arraycopy(key, keyOffset, array, entry + KEY_OFFSET, keyLength);
+        Bytes.copyPadded(key, keyOffset, array, entry + KEY_OFFSET, keyLength);
         entryCount++;
         if (entries.getLength() >= MAX_ENTRIES_BYTES) {
             drainIncrements();

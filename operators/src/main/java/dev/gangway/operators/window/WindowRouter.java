@@ -67,7 +67,7 @@ public final class WindowRouter {
     private void routeIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength) {
         Bytes.putLong(record, 0, time);
         int position = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
-        System.arraycopy(key, keyOffset, record, position, keyLength);
+        Bytes.copyPadded(key, keyOffset, record, position, keyLength);
         router.route(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, position + keyLength);
     }
 }
