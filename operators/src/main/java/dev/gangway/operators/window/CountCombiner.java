@@ -45,8 +45,12 @@ final class CountCombiner {
         this.sink = sink;
     }
 
-    /** Drains the table if it becomes full. {@code intervalStart} identifies the interval that contains the time. */
-    void addIncrement(long intervalStart, long time, long increment, byte[] key, int keyOffset, int keyLength) {
+    /**
+     * Drains the table if it becomes full. {@code intervalStart} identifies the interval that contains the time.
+     *
+     * @return whether the increment was added to an earlier one
+     */
+    boolean addIncrement(long intervalStart, long time, long increment, byte[] key, int keyOffset, int keyLength) {
         if (entryCount == 0 || entryCount * SLOTS_PER_ENTRY > slotCount) {
             rebuildIndex();
         }
@@ -57,7 +61,7 @@ final class CountCombiner {
                 int offset = (slots[index] - 1) * ENTRY_ALIGNMENT + INCREMENT_OFFSET;
                 long sum = Increments.addOnTime(Bytes.getLong(entries.getArray(), offset), increment);
                 Bytes.putLong(entries.getArray(), offset, sum);
-                return;
+                return true;
             }
             slots[index] = encodeSlot(entries.getLength());
         }
@@ -72,10 +76,14 @@ final class CountCombiner {
         if (entries.getLength() >= MAX_ENTRIES_BYTES) {
             drainIncrements();
         }
+        return false;
     }
 
     /** Passes all sums to the sink and empties the table. */
     void drainIncrements() {
+        if (entryCount == 0) {
+            return;
+        }
         byte[] array = entries.getArray();
         int length = entries.getLength();
         for (int entry = 0; entry < length; ) {
@@ -143,7 +151,11 @@ final class CountCombiner {
         return (KEY_OFFSET + keyLength + ENTRY_ALIGNMENT - 1) & -ENTRY_ALIGNMENT;
     }
 
+    /** An encoding starts with its length, so equal prefixes of {@code keyLength} bytes are equal keys. */
     private static boolean hasKey(byte[] array, int offset, byte[] key, int keyOffset, int keyLength) {
+        if (keyLength <= Long.BYTES) {
+            return Bytes.getPartialWord(array, offset, keyLength) == Bytes.getPartialWord(key, keyOffset, keyLength);
+        }
         int end = offset + Key.getEncodedLength(array, offset);
         return Arrays.equals(array, offset, end, key, keyOffset, keyOffset + keyLength);
     }

@@ -2,7 +2,6 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.HeldRecords;
 import dev.gangway.operators.state.ReleasedRecords;
@@ -29,6 +28,7 @@ public final class WindowInput {
 
     private final int keyGroup;
     private final Slide slide;
+    private final CombiningSampler sampler = new CombiningSampler();
     private final HeldRecords heldRecords = new HeldRecords();
 
     public WindowInput(JobSpec.Window window, int keyGroup) {
@@ -41,7 +41,7 @@ public final class WindowInput {
         heldRecords.addRecord(record, offset, length);
     }
 
-    /** Writes the held records below {@code watermark} in time order, summed for each key and slide. */
+    /** Writes the held records below {@code watermark} in time order, summed for each key and slide if that pays. */
     public void advance(long watermark, BatchSink changelog) {
         if (!heldRecords.startRelease(watermark)) {
             return;
@@ -50,7 +50,7 @@ public final class WindowInput {
         scratch.combiner.discardIncrements();
         scratch.changelogWriter.start(changelog, keyGroup);
         while (heldRecords.releaseNext(scratch.released)) {
-            combineRecords(scratch.released, scratch.combiner);
+            combineRecords(scratch);
         }
         scratch.combiner.drainIncrements();
         scratch.changelogWriter.finish();
@@ -60,15 +60,21 @@ public final class WindowInput {
         return heldRecords.getMemoryBytes();
     }
 
-    private void combineRecords(ReleasedRecords released, CountCombiner combiner) {
+    private void combineRecords(Scratch scratch) {
+        ReleasedRecords released = scratch.released;
         byte[] array = released.getArray();
         for (int index = 0; index < released.getRecordCount(); index++) {
             long time = released.getEffectiveTime(index);
             int incrementOffset = released.getOffset(index) + WindowRouter.INCREMENT_OFFSET;
             long increment = Bytes.getVarint(array, incrementOffset);
             int keyOffset = incrementOffset + Bytes.getVarintSize(increment);
-            combiner.addIncrement(
-                    slide.findStart(time), time, increment, array, keyOffset, Key.getEncodedLength(array, keyOffset));
+            int keyLength = released.getEndOffset(index) - keyOffset;
+            if (sampler.takeBypass()) {
+                scratch.changelogWriter.appendEntry(time, increment, array, keyOffset, keyLength);
+            } else if (sampler.countSample(
+                    scratch.combiner.addIncrement(slide.findStart(time), time, increment, array, keyOffset, keyLength))) {
+                scratch.combiner.drainIncrements();
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ public final class WindowRouter {
     private final long largestSizeMs;
     private final Slide slide;
     private final CountCombiner combiner = new CountCombiner(this::routeIncrement);
+    private final CombiningSampler sampler = new CombiningSampler();
     private final byte[] record = new byte[INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES + Key.MAX_ENCODED_BYTES];
 
     public WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, Combining combining) {
@@ -50,18 +51,23 @@ public final class WindowRouter {
             }
             increment = Increments.encodeLate(effectiveTime - eventSlideStart);
         }
-        if (combining == Combining.NONE) {
+        if (combining == Combining.NONE || sampler.takeBypass()) {
             long keyHash = Key.computeHash(key, keyOffset, keyLength);
             routeIncrement(effectiveTime, increment, keyHash, key, keyOffset, keyLength);
         } else {
             long intervalStart = combining == Combining.PER_SLIDE ? slideStart : effectiveTime;
-            combiner.addIncrement(intervalStart, effectiveTime, increment, key, keyOffset, keyLength);
+            boolean summed = combiner.addIncrement(intervalStart, effectiveTime, increment, key, keyOffset, keyLength);
+            if (sampler.countSample(summed)) {
+                combiner.drainIncrements();
+            }
         }
     }
 
     /** Routes the combined events. */
     public void flush() {
         combiner.drainIncrements();
+        // Every epoch starts with a sample, so that a key that becomes hot is combined at once.
+        sampler.startSample();
     }
 
     private void routeIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength) {
