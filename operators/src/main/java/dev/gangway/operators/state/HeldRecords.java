@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeldRecords {
     private static final int CACHED_BUCKET_COUNT = 8;
+    private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
 
     private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
 
@@ -23,6 +24,9 @@ public final class HeldRecords {
     private long earliestTime = Long.MAX_VALUE;
     private long releasedWatermark = Long.MIN_VALUE;
     private long memoryBytes;
+
+    /** The size of the last drained bucket. Starting a bucket with it saves the copies of doubling. */
+    private int expectedBucketBytes;
 
     /** Copies the record. Its effective time must not be below a watermark that was already released. */
     public void addRecord(byte[] record, int offset, int length) {
@@ -63,6 +67,7 @@ public final class HeldRecords {
             cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
             memoryBytes -= bucket.getMemoryBytes();
             drainedBucket = bucket;
+            expectedBucketBytes = Math.min(bucket.getUsedBytes(), MAX_EXPECTED_BUCKET_BYTES);
         }
         earliestTime = bucketsByStartTime.isEmpty()
                 ? Long.MAX_VALUE
@@ -93,12 +98,17 @@ public final class HeldRecords {
     private TimeBucket loadBucket(long startTime) {
         TimeBucket bucket = bucketsByStartTime.get(startTime);
         if (bucket == null) {
-            bucket = new TimeBucket(startTime);
+            bucket = new TimeBucket(startTime, isNearWatermark(startTime) ? expectedBucketBytes : 0);
             bucketsByStartTime.put(startTime, bucket);
             memoryBytes += bucket.getMemoryBytes();
         }
         cachedBuckets[getCacheIndex(startTime)] = bucket;
         return bucket;
+    }
+
+    /** A bucket far ahead probably gets only a few records, from a producer with a fast clock. */
+    private boolean isNearWatermark(long startTime) {
+        return startTime < releasedWatermark + CACHED_BUCKET_COUNT * TimeBucket.WIDTH_MS;
     }
 
     private static int getCacheIndex(long startTime) {

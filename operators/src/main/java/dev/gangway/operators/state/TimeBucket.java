@@ -20,7 +20,7 @@ final class TimeBucket {
     private static final int OVERHEAD_BYTES = 120;
 
     private final long startTime;
-    private byte[] array = BufferPool.acquireBuffer(2 * LIST_HEADS_BYTES);
+    private byte[] array;
     private int length = LIST_HEADS_BYTES;
 
     /** Bit i is set if records of {@code startTime + i} are held. */
@@ -30,8 +30,9 @@ final class TimeBucket {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    TimeBucket(long startTime) {
+    TimeBucket(long startTime, int expectedBytes) {
         this.startTime = startTime;
+        array = BufferPool.acquireBuffer(Math.max(2 * LIST_HEADS_BYTES, expectedBytes));
         for (int offset = 0; offset < LIST_HEADS_BYTES; offset += Long.BYTES) {
             Bytes.putLong(array, offset, 0);
         }
@@ -52,6 +53,10 @@ final class TimeBucket {
     /** Requires a held record. */
     long getEarliestTime() {
         return startTime + Integer.numberOfTrailingZeros(heldMask);
+    }
+
+    int getUsedBytes() {
+        return length;
     }
 
     int getMemoryBytes() {
