@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class RecordBatchWriter {
     public static final int SPLIT_BYTES = 512 * 1024;
 
-    /** Above the size of a record without its value, and of a whole count row. */
-    private static final int MAX_SMALL_RECORD_BYTES = 32 * 1024;
+    /** Above the size of a record without its value; a key's text has at most 512 bytes. */
+    private static final int MAX_RECORD_OVERHEAD_BYTES = 600;
+
+    /** Above the size of a JSON count row with the longest key and field names, all escaped. */
+    private static final int MAX_COUNT_ROW_BYTES = 32 * 1024;
 
     private static final byte NULL_LENGTH = 1;
 
@@ -52,7 +55,7 @@ public final class RecordBatchWriter {
 
     /** Appends a count row, which {@code encoder} writes directly into the batch. */
     public void appendCountRow(CountRowEncoder encoder, Key key, long windowEnd, long[] counts, int countsOffset) {
-        beginRecord(key, 0);
+        beginRecord(key, MAX_COUNT_ROW_BYTES);
         valueLength.beginContent(batch);
         encoder.writeRow(key, windowEnd, counts, countsOffset, batch);
         valueLength.endContent(batch);
@@ -86,8 +89,8 @@ public final class RecordBatchWriter {
         resetBatch();
     }
 
-    private void beginRecord(@Nullable Key key, int knownValueBytes) {
-        if (batch.getLength() + knownValueBytes > SPLIT_BYTES - MAX_SMALL_RECORD_BYTES) {
+    private void beginRecord(@Nullable Key key, int maxValueBytes) {
+        if (batch.getLength() + MAX_RECORD_OVERHEAD_BYTES + maxValueBytes > SPLIT_BYTES) {
             finish();
         }
         recordLength.beginContent(batch);
