@@ -156,9 +156,10 @@ public final class Key {
     /** Requires {@link #isInteger()}. */
     public long getLong() {
         long zigzag = Bytes.getLong(bytes, 0) >>> Byte.SIZE;
-        return Bytes.decodeZigzag(length > Long.BYTES
-                ? zigzag | (long) bytes[Long.BYTES] << (Long.SIZE - Byte.SIZE)
-                : zigzag & ((1L << Byte.SIZE * (length - 1)) - 1));
+        return Bytes.decodeZigzag(
+                length > Long.BYTES
+                        ? zigzag | (long) bytes[Long.BYTES] << (Long.SIZE - Byte.SIZE)
+                        : zigzag & ((1L << Byte.SIZE * (length - 1)) - 1));
     }
 
     public boolean hasSameValue(Key other) {

@@ -26,7 +26,8 @@ final class EntryBatch {
         for (; count < CAPACITY && entry.readNextEntry(); count++) {
             times[count] = entry.getTime();
             increments[count] = entry.getValue();
-            int keyEnd = Key.copyToWords(changelogBatch, entry.getKeyOffset(), entry.getKeyLength(), keyWords, keyStart);
+            int keyEnd =
+                    Key.copyToWords(changelogBatch, entry.getKeyOffset(), entry.getKeyLength(), keyWords, keyStart);
             hashes[count] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
             keyStarts[count + 1] = keyEnd;
             keyStart = keyEnd;

@@ -113,7 +113,9 @@ final class RecordPages {
         long recordCount = 0;
         for (int pageIndex = usedPages.nextSetBit(0); pageIndex >= 0; pageIndex = usedPages.nextSetBit(pageIndex + 1)) {
             Page page = pages.get(pageIndex);
-            for (int index = page.usedRecords.nextSetBit(0); index >= 0; index = page.usedRecords.nextSetBit(index + 1)) {
+            for (int index = page.usedRecords.nextSetBit(0);
+                    index >= 0;
+                    index = page.usedRecords.nextSetBit(index + 1)) {
                 visitor.accept(pageIndex << PAGE_BITS | index * page.recordWords);
             }
             recordCount += page.usedCount;

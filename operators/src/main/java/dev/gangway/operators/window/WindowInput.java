@@ -71,8 +71,8 @@ public final class WindowInput {
             int keyLength = released.getEndOffset(index) - keyOffset;
             if (sampler.takeBypass()) {
                 scratch.changelogWriter.appendEntry(time, increment, array, keyOffset, keyLength);
-            } else if (sampler.countSample(
-                    scratch.combiner.addIncrement(slide.findStart(time), time, increment, array, keyOffset, keyLength))) {
+            } else if (sampler.countSample(scratch.combiner.addIncrement(
+                    slide.findStart(time), time, increment, array, keyOffset, keyLength))) {
                 scratch.combiner.drainIncrements();
             }
         }
