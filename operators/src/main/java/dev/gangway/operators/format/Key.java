@@ -159,7 +159,7 @@ public final class Key {
         return Bytes.decodeZigzag(
                 length > Long.BYTES
                         ? zigzag | (long) bytes[Long.BYTES] << (Long.SIZE - Byte.SIZE)
-                        : zigzag & ((1L << Byte.SIZE * (length - 1)) - 1));
+                        : zigzag & ((1L << (Byte.SIZE * (length - 1))) - 1));
     }
 
     public boolean hasSameValue(Key other) {
