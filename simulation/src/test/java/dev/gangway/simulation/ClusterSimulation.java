@@ -51,6 +51,9 @@ final class ClusterSimulation {
 
     private static final Duration CONDITION_INTERVAL = Duration.ofMillis(50);
 
+    /** A key group that is slower than its input never catches up, so this fault ends too, some time after the rest. */
+    private static final Duration SLOW_KEY_GROUP_PERIOD = Duration.ofSeconds(5);
+
     private static final long LAST_ROW_DELAY_MS = JobShapes.MAX_CLOCK_SKEW_MS + JobShapes.MAX_WINDOW_MS;
 
     private final Simulator simulator;
@@ -164,6 +167,7 @@ final class ClusterSimulation {
 
     private void awaitRecovery() {
         long faultEndMs = simulator.getCurrentTimeMs();
+        simulator.schedule(SLOW_KEY_GROUP_PERIOD, cluster::removeSlowKeyGroup);
         awaitReplication();
         awaitStatus(
                 "every job runs",

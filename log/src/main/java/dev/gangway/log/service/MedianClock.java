@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A ping bounds a peer's clock to an interval as wide as the round trip. If this node's clock lies in the interval,
  * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the previous
  * median if that lies in the interval, or else for the lower bound, which is never ahead of its clock.
- * If an even number of nodes answers, or no peer does, the previous median, carried
- * forward on the monotonic clock, votes too. Before the first median, the coordinator's clock takes its place.
+ *
+ * <p>If an even number of nodes answers, or no peer does, the previous median, carried forward on the monotonic clock,
+ * votes too. Before the first median, the coordinator's clock substitutes for it.
  */
 final class MedianClock {
     private static final long NS_PER_MS = 1_000_000;

@@ -39,11 +39,13 @@ public final class SimulatedCluster {
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
     private long loopMemoryBytes;
+    private Experiments experiments;
 
     public SimulatedCluster(Simulator simulator, ClusterShape shape) {
         this.simulator = simulator;
         this.shape = shape;
         loopMemoryBytes = shape.loopMemoryBytes();
+        experiments = shape.experiments();
         consensus = new ConsensusGroup(simulator, shape.coordinatorCount());
         coordinators = addHosts("coordinator-", shape.coordinatorCount());
         logNodes = addHosts("log-", shape.logNodeCount());
@@ -101,7 +103,7 @@ public final class SimulatedCluster {
                 addresses,
                 List.copyOf(coordinatorAddresses.values()),
                 loopMemoryBytes * addresses.size(),
-                shape.experiments());
+                experiments);
         new Worker(
                         config,
                         process.createEnvironment(),
@@ -115,8 +117,20 @@ public final class SimulatedCluster {
     public void raiseMemoryLimit() {
         if (loopMemoryBytes < ClusterShape.AMPLE_MEMORY_BYTES) {
             loopMemoryBytes = ClusterShape.AMPLE_MEMORY_BYTES;
-            workers.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::restart);
+            restartWorkers();
         }
+    }
+
+    /** Restarts the running workers without the slow key group, if they have one. */
+    public void removeSlowKeyGroup() {
+        if (experiments.slowKeyGroup() != null) {
+            experiments = new Experiments(experiments.combineCounts(), experiments.gridColumnCount(), null);
+            restartWorkers();
+        }
+    }
+
+    private void restartWorkers() {
+        workers.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::restart);
     }
 
     /** Returns the newest topology that any log node has had. */

@@ -35,7 +35,7 @@ public record ClusterShape(
         int minimumSlots = jobs.stream().mapToInt(job -> job.countStages() + 1).sum();
         int slotsPerWorker =
                 (Math.max(neededSlots, minimumSlots) + workerCount - 1) / workerCount * chooseInt(random, 1, 1, 2, 3);
-        Experiments.SlowKeyGroup slowKeyGroup = choosePercent(random, 35)
+        Experiments.SlowKeyGroup slowKeyGroup = !failoverOnly && choosePercent(random, 35)
                 ? new Experiments.SlowKeyGroup(
                         1, random.nextInt(jobs.get(0).maxParallelism()), chooseInt(random, 150, 300, 1_000))
                 : null;
