@@ -1,0 +1,20 @@
+package dev.gangway.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.Command;
+import dev.gangway.systemtests.support.TestCluster;
+import org.junit.jupiter.api.Test;
+
+class ChaosTest {
+    /** The first five rounds have each pattern once, the last being a fault on every node. */
+    @Test
+    void shortRunEndsWithAnExactRecount() throws Exception {
+        Command.Result result = Command.runGangway(
+                "chaos --faults=20 --seed=1 --rate=1000 --epoch-interval-ms=50",
+                "--jvm-option=" + Command.JVM_OPTION,
+                "--base-port=" + TestCluster.findBasePort());
+
+        assertThat(result.requireExitCode(0).stdout()).contains("whole cluster", "verdict: EXACT", "deleted its files");
+    }
+}

@@ -1,0 +1,45 @@
+package dev.gangway.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.Command;
+import dev.gangway.systemtests.support.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands that a new user copies from the documentation. */
+class QuickStartTest {
+    private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
+
+    @Test
+    void demoVerifiesEveryRow() throws Exception {
+        Command.Result result = Command.runGangway("demo", "--base-port=" + TestCluster.findBasePort());
+
+        assertThat(result.requireExitCode(0).stdout())
+                .contains("Killed worker-", "verdict: EXACT", "deleted its files");
+    }
+
+    /** Only the directory and the ports differ from the page. */
+    @Test
+    void everyCommandOfTheQuickStartSucceeds(@TempDir Path directory) throws Exception {
+        String script = SHELL_BLOCK
+                .matcher(Files.readString(Command.HOME_DIRECTORY.resolve("docs/quick-start.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining())
+                .replace("/tmp/gangway", directory + "/cluster")
+                .replace("cluster start ", "cluster start --base-port " + TestCluster.findBasePort() + " ");
+        try {
+            assertThat(Command.runProgram("bash", "-euo", "pipefail", "-c", script)
+                            .requireExitCode(0)
+                            .stdout())
+                    .contains("\"count_60s\":2", "verdict: EXACT");
+        } finally {
+            Command.runGangway("cluster stop", "--dir=" + directory + "/cluster");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.gangway.systemtests;
+
+import static dev.gangway.systemtests.support.TestJob.EXCEPTIONS;
+import static dev.gangway.systemtests.support.TestJob.INPUT;
+import static dev.gangway.systemtests.support.TestJob.UNIQUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.systemtests.support.Event;
+import dev.gangway.systemtests.support.EventProducer;
+import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.systemtests.support.TestJob;
+import dev.gangway.systemtests.support.Waiting;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.KafkaStorageException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Retention of ids and of topics, on a log node with a small disk. */
+class RetentionTest {
+    private static final long DISK_LIMIT_BYTES = 16 << 20;
+
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster("--workers=1 --slots=8 --log-nodes=1 --coordinators=1"
+            + " --epoch-interval-ms=50 --log-disk-limit=" + (DISK_LIMIT_BYTES >> 20) + "m");
+
+    @Test
+    void memoryAndDiskLevelOff() throws Exception {
+        int retentionMs = 2000;
+        int periodCount = 4;
+        int eventsPerPeriod = 30_000;
+        TestJob job = createJobWithShortWindows("steady")
+                .setField("/deduplicate/retention", retentionMs + "ms")
+                .submitJob();
+        Event original = new Event(-1, 1, Event.getUpcomingTimeMs());
+        job.sendEvents(original, new Event(-1, 1, original.eventTimeMs() + retentionMs));
+        job.waitForCommit(original.eventTimeMs() + retentionMs);
+        assertThat(job.readTopic(UNIQUE)).hasSize(1);
+
+        List<Long> stateSizes = new ArrayList<>();
+        try (EventProducer producer = job.createProducer()) {
+            for (long period = 0; period < periodCount; period++) {
+                long startMs = Event.getUpcomingTimeMs() - retentionMs / 2;
+                for (long index = 0; index < eventsPerPeriod; index++) {
+                    long id = period * eventsPerPeriod + index;
+                    producer.sendEvent(new Event(id, id, startMs + index * retentionMs / eventsPerPeriod));
+                }
+                JsonNode metrics = job.waitForCommit(startMs + retentionMs).path("metrics");
+                assertThat(metrics.path("retained_id_count").asLong()).isLessThanOrEqualTo(2L * eventsPerPeriod);
+                stateSizes.add(metrics.path("state_bytes").asLong());
+                assertThat(measureLogBytes()).isLessThanOrEqualTo(DISK_LIMIT_BYTES);
+            }
+        }
+        assertThat(stateSizes.get(periodCount - 1)).isLessThan(Collections.max(stateSizes.subList(0, 2)) * 3 / 2);
+        assertThat(cluster.getClients().sumStartOffsets(job.getTopic(UNIQUE))).isPositive();
+
+        job.sendEvents(original);
+        job.waitForCommit();
+        assertThat(job.readJsonRows(EXCEPTIONS))
+                .filteredOn(row -> row.path("event_id").asText().equals(original.formatId()))
+                .map(row -> row.path("reason").asText())
+                .containsExactly("expired");
+    }
+
+    @Test
+    void suspendedJobPinsItsInputBeyondTheTopicsRetention() throws Exception {
+        TestJob job = cluster.createJob("pinning", 2).submitJob();
+        String topic = job.getTopic(INPUT);
+        cluster.runSuccessfully("topic alter --retention=1s", topic);
+        job.suspendJob();
+        try (EventProducer producer = job.createProducer()) {
+            producer.startTraffic(400);
+            Thread.sleep(5000);
+        }
+        assertThat(cluster.getClients().sumStartOffsets(topic)).isZero();
+        assertThat(cluster.queryJson("topic describe", topic).path("pinned_by").toString())
+                .contains(job.getName());
+
+        job.resumeJob();
+        job.waitForCommit();
+        assertEveryEventIsEmitted(job);
+        Waiting.waitUntil(() -> cluster.getClients().sumStartOffsets(topic), deletedCount -> deletedCount > 0);
+    }
+
+    @Test
+    void fullDiskRefusesProducersUntilTheJobHasCaughtUp() throws Exception {
+        TestJob job = createJobWithShortWindows("full-disk")
+                .setField("/deduplicate/retention", "1s")
+                .setField("/source/max_out_of_orderness", "1s")
+                .submitJob();
+        job.suspendJob();
+        Queue<Exception> refusals = new ConcurrentLinkedQueue<>();
+        try (var producer = cluster.getClients().createProducer(Map.of("enable.idempotence", false, "retries", 0))) {
+            for (long id = 0; refusals.isEmpty(); id++) {
+                assertThat(id).as("events accepted").isLessThan(DISK_LIMIT_BYTES / 16);
+                byte[] value = new Event(id, 1, System.currentTimeMillis()).encodeAvro();
+                var unused = producer.send(
+                        new ProducerRecord<>(job.getTopic(INPUT), value),
+                        (metadata, failure) -> Optional.ofNullable(failure).ifPresent(refusals::add));
+                if (id % 200 == 0) {
+                    producer.flush();
+                }
+            }
+        }
+        assertThat(refusals).hasOnlyElementsOfType(KafkaStorageException.class);
+        assertThat(cluster.getClients().sumStartOffsets(job.getTopic(INPUT))).isZero();
+
+        job.resumeJob();
+        job.waitForCommit();
+        job.sendEvents(new Event(-1, 1, Event.getUpcomingTimeMs()));
+        JsonNode status = job.waitForCommit(Event.getUpcomingTimeMs());
+        assertThat(cluster.getClients().sumEndOffsets(job.getTopic(UNIQUE))
+                        + status.at("/metrics/expired_count").asLong())
+                .isEqualTo(cluster.getClients().sumEndOffsets(job.getTopic(INPUT)));
+    }
+
+    /** Frees the disk for the next test. */
+    @AfterEach
+    void deleteTopics() throws Exception {
+        for (JsonNode job : cluster.queryJson("job list")) {
+            if (!job.path("state").asText().equals("CANCELED")) {
+                cluster.runSuccessfully("job cancel", job.path("name").asText());
+            }
+        }
+        try (Admin admin = cluster.getClients().createAdmin()) {
+            admin.deleteTopics(admin.listTopics().names().get()).all().get();
+        }
+    }
+
+    private static TestJob createJobWithShortWindows(String name) throws Exception {
+        return cluster.createJob(name, 2)
+                .setField("/windows/0/sizes", "[1s, 2s]")
+                .setField("/windows/1/sizes", "[1s, 2s]");
+    }
+
+    private static void assertEveryEventIsEmitted(TestJob job) {
+        assertThat(cluster.getClients().sumEndOffsets(job.getTopic(UNIQUE)))
+                .isPositive()
+                .isEqualTo(cluster.getClients().sumEndOffsets(job.getTopic(INPUT)));
+    }
+
+    private static long measureLogBytes() throws IOException {
+        return cluster.queryJson("cluster status").findValues("size_bytes").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+    }
+}

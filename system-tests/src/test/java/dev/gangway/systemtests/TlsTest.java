@@ -1,0 +1,32 @@
+package dev.gangway.systemtests;
+
+import static dev.gangway.systemtests.support.TestJob.INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.systemtests.support.TestJob;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class TlsTest {
+    @RegisterExtension
+    static final TestCluster cluster =
+            new TestCluster("--tls --workers=2 --slots=4 --log-nodes=3 --coordinators=3 --epoch-interval-ms=50");
+
+    @Test
+    void mainJobRunsOverTls() throws Exception {
+        TestJob job = cluster.defineJob("encrypted");
+        cluster.runSuccessfully("topic create --partitions=6", job.getTopic(INPUT));
+        job.submitJob();
+        Path loadReport = cluster.getDirectory().resolve("load.json");
+        cluster.runSuccessfully(
+                "load --rate=1000 --duration=3s --producers=1 --warm-up=0s",
+                "--topic=" + job.getTopic(INPUT),
+                "--report=" + loadReport);
+        job.waitForCommit();
+
+        assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--load-report=" + loadReport))
+                .contains("confirmed in the log: 3,000 of 3,000", "verdict: EXACT");
+    }
+}

@@ -1,0 +1,112 @@
+package dev.gangway.systemtests;
+
+import static dev.gangway.systemtests.support.TestJob.UNIQUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.Event;
+import dev.gangway.systemtests.support.EventProducer;
+import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.systemtests.support.TestJob;
+import dev.gangway.systemtests.support.Waiting;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Workers that die, pause or are drained. Epochs are so short that several are uncommitted at almost any time. */
+class WorkerFaultTest {
+    @RegisterExtension
+    static final TestCluster cluster =
+            new TestCluster("--workers=3 --slots=4 --log-nodes=1 --coordinators=1 --epoch-interval-ms=5");
+
+    @Test
+    void pausedReaderMakesNoRecordLate() throws Exception {
+        TestJob job = cluster.createJob("paused-reader", 2)
+                .setField("/parallelism", 3)
+                .setField("/source/max_out_of_orderness", "2s")
+                .submitJob();
+        try (EventProducer producer = job.createProducer()) {
+            producer.startTraffic(1000);
+            String reader = job.waitForCommit().at("/watermark_holder/worker").asText();
+            cluster.sendSignal("STOP", reader);
+            Thread.sleep(5000);
+            cluster.sendSignal("CONT", reader);
+            job.waitForCommit();
+        }
+        assertThat(job.verifyOutput().exceptionCounts()).isEmpty();
+    }
+
+    /** The coordinator's pause leaves the last epochs in the log and in every worker's state, but uncommitted. */
+    @Test
+    void uncommittedOutputIsDiscardedAndSurvivorsUndoItsIds() throws Exception {
+        int idCount = 10_000;
+        TestJob job =
+                cluster.createJob("uncommitted", 3).setField("/parallelism", 3).submitJob();
+        long startMs = Event.getUpcomingTimeMs();
+        Event[] events = LongStream.range(0, idCount)
+                .mapToObj(id -> new Event(id, id % 100, startMs + id / 4))
+                .toArray(Event[]::new);
+        job.sendEvents(events);
+        Waiting.sleepUntil(startMs + 1000);
+        cluster.sendSignal("STOP", "coordinator-0");
+        Thread.sleep(200);
+        cluster.killNode("worker-1");
+        cluster.sendSignal("CONT", "coordinator-0");
+        job.sendEvents(
+                IntStream.range(0, 100).mapToObj(index -> events[100 * index]).toArray(Event[]::new));
+
+        assertThat(job.waitForCommit(events[idCount - 1].eventTimeMs())
+                        .path("attempt")
+                        .asInt())
+                .isGreaterThan(1);
+        job.verifyOutput();
+        for (String isolationLevel : List.of("read_uncommitted", "read_committed")) {
+            assertThat(cluster.getClients().readTopics(List.of(job.getTopic(UNIQUE)), isolationLevel))
+                    .hasSize(idCount);
+        }
+    }
+
+    @Test
+    void restartOnFewerWorkersRestoresEachPartitionsWatermark() throws Exception {
+        TestJob job =
+                cluster.createJob("backlog", 3).setField("/parallelism", 3).submitJob();
+        job.suspendJob();
+        try (EventProducer producer = job.createProducer()) {
+            producer.startTraffic(400);
+            for (long id = 1; id <= 100_000; id++) {
+                producer.sendValue(0, new Event(-id, id % 1000, System.currentTimeMillis() - id % 100).encodeAvro());
+                Thread.sleep(id % 40 == 0 ? 1 : 0);
+            }
+            job.resumeJob();
+            cluster.killNode("worker-2");
+            job.waitForState("RUNNING", 8);
+        }
+        job.verifyOutput();
+    }
+
+    @Test
+    void drainedWorkerStopsWithoutARestart() throws Exception {
+        TestJob job = cluster.createJob("drained", 2).submitJob();
+        String workerId = job.getStatus().at("/workers/0").asText();
+        try (EventProducer producer = job.createProducer()) {
+            producer.startTraffic(1000);
+            cluster.runSuccessfully("node drain", workerId);
+            long attempt = job.waitForState("RUNNING", 8).path("attempt").asLong();
+            cluster.killNode(workerId);
+            assertThat(job.waitForCommit().path("attempt").asLong()).isEqualTo(attempt);
+        }
+        job.verifyOutput();
+        cluster.startNode(workerId);
+        cluster.runSuccessfully("node undrain", workerId);
+    }
+
+    /** A worker that was lost repeatedly is excluded for a while. */
+    @BeforeEach
+    void waitForAllSlots() {
+        Waiting.waitUntil(
+                () -> cluster.queryJson("cluster status"),
+                status -> status.path("free_slots").asInt() == 12);
+    }
+}

@@ -1,0 +1,168 @@
+package dev.gangway.systemtests.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.cli.cluster.ClusterLayout;
+import dev.gangway.cli.cluster.ClusterSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * A local cluster that the tests of one class share, driven through {@code bin/gangway}. After each test, its jobs are
+ * canceled and its killed nodes are restarted.
+ */
+public final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+    private static final int REPORTED_LOG_LINES = 30;
+
+    private final String options;
+    private final List<TestJob> jobs = new ArrayList<>();
+    private final Map<String, Long> pids = new HashMap<>();
+    private final Set<String> killedNodeIds = new TreeSet<>();
+    private Path directory;
+    private KafkaClients clients;
+
+    /** {@code options} are those of {@code cluster start}. */
+    public TestCluster(String options) {
+        this.options = options;
+    }
+
+    /** The system property {@code gangway.basePort} replaces the search for free ports. */
+    public static int findBasePort() throws IOException {
+        Integer basePort = Integer.getInteger("gangway.basePort");
+        return basePort != null
+                ? basePort
+                : ClusterLayout.findFreePorts(port -> ClusterSettings.createUntuned(4, 1, 3, 3, port))
+                        .basePort();
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException {
+        directory = Files.createTempDirectory("gangway-test-");
+        startCluster(options + " --base-port=" + findBasePort() + " --data-loops=1 --jvm-option=" + Command.JVM_OPTION);
+        clients = new KafkaClients(
+                Files.readString(directory.resolve("bootstrap-servers")).strip());
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws IOException {
+        if (context.getExecutionException().isPresent()) {
+            readLogs().forEach((name, log) -> {
+                List<String> lines = log.lines().toList();
+                lines.stream()
+                        .skip(Math.max(0, lines.size() - REPORTED_LOG_LINES))
+                        .forEach(line -> System.err.println(name + ": " + line));
+            });
+            stopCluster();
+            startCluster("");
+        }
+        for (TestJob job : jobs) {
+            runCommand("job cancel", job.getName());
+        }
+        jobs.clear();
+        if (!killedNodeIds.isEmpty()) {
+            startCluster("");
+        }
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) throws IOException {
+        if (Files.exists(directory.resolve("cluster.json"))) {
+            stopCluster();
+        }
+        deleteDirectory(directory);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public KafkaClients getClients() {
+        return clients;
+    }
+
+    /** Starts the nodes that are not running. */
+    public void startCluster(String changedOptions) throws IOException {
+        for (JsonNode node : queryJson("cluster start " + changedOptions).path("nodes")) {
+            pids.put(node.path("id").asText(), node.path("pid").asLong());
+        }
+        killedNodeIds.clear();
+    }
+
+    public void stopCluster() throws IOException {
+        runSuccessfully("cluster stop");
+    }
+
+    public void startNode(String nodeId) throws IOException {
+        pids.put(nodeId, queryJson("cluster start-node", nodeId).path("pid").asLong());
+        killedNodeIds.remove(nodeId);
+    }
+
+    public void killNode(String nodeId) {
+        killedNodeIds.add(nodeId);
+        assertThat(ProcessHandle.of(pids.get(nodeId)).orElseThrow().destroyForcibly())
+                .isTrue();
+    }
+
+    public void sendSignal(String signal, String nodeId) throws IOException {
+        Command.runProgram("sh", "-c", "kill -" + signal + " " + pids.get(nodeId))
+                .requireExitCode(0);
+    }
+
+    /** Creates the input topic of a variant of the example job, but does not submit the job. */
+    public TestJob createJob(String name, int partitionCount) throws Exception {
+        TestJob job = defineJob(name);
+        clients.createTopic(job.getTopic(TestJob.INPUT), partitionCount);
+        return job;
+    }
+
+    public TestJob defineJob(String name) throws IOException {
+        TestJob job = new TestJob(this, name);
+        jobs.add(job);
+        return job;
+    }
+
+    public Command startCommand(String command, Object... arguments) throws IOException {
+        return Command.startGangway(command, Stream.concat(Stream.of(arguments), Stream.of("--dir=" + directory)));
+    }
+
+    public Command.Result runCommand(String command, Object... arguments) throws IOException {
+        try (Command started = startCommand(command, arguments)) {
+            return started.waitForResult();
+        }
+    }
+
+    public String runSuccessfully(String command, Object... arguments) throws IOException {
+        return runCommand(command, arguments).requireExitCode(0).stdout();
+    }
+
+    public JsonNode queryJson(String command, Object... arguments) throws IOException {
+        return runCommand(command.strip() + " --json", arguments).parseJson();
+    }
+
+    /** The output of each node, by node id. */
+    public Map<String, String> readLogs() throws IOException {
+        Map<String, String> logs = new TreeMap<>();
+        for (String nodeId : pids.keySet()) {
+            logs.put(nodeId, Files.readString(directory.resolve("logs/" + nodeId + ".log")));
+        }
+        return logs;
+    }
+
+    public static void deleteDirectory(Path directory) throws IOException {
+        Command.runProgram("rm", "-r", directory.toString()).requireExitCode(0);
+    }
+}
