@@ -1,14 +1,12 @@
 package dev.gangway.systemtests;
 
-import static dev.gangway.systemtests.support.TestJob.INPUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.systemtests.support.Command;
+import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -17,27 +15,28 @@ class MemoryLimitTest {
     static final TestCluster cluster = new TestCluster(
             "--workers=1 --slots=8 --log-nodes=1 --coordinators=1 --epoch-interval-ms=50 --worker-heap=96m");
 
+    /** The ids alone take more than the 70% of the heap that state may use. */
     @Test
     void stateAboveTheLimitFailsTheJobWhichResumesWithMoreMemory() throws Exception {
-        TestJob job = cluster.createJob("oversized", 2)
-                .setField("/windows/0/sizes", "[10s, 10m]")
-                .submitJob();
-        Path stopFile = cluster.getDirectory().resolve("stop-load");
-        try (Command load = cluster.startCommand(
-                "load --rate=50000 --producers=1 --duration=5m --warm-up=0s",
-                "--topic=" + job.getTopic(INPUT),
-                "--stop-file=" + stopFile)) {
-            JsonNode status = job.waitForState("FAILED", 0);
-            assertThat(status.path("reason").asText()).contains("memory limit", "worker-0", "resume");
-            Files.createFile(stopFile);
-            load.waitForResult().requireExitCode(0);
-            assertThat(job.getStatus().path("attempt")).isEqualTo(status.path("attempt"));
+        int idCount = 300_000;
+        String idPrefix = "x".repeat(240);
+        TestJob job = cluster.createJob("oversized", 2).setField("/source/format", "json");
+        job.getWindows().removeAll();
+        job.submitJob();
+        try (EventProducer producer = job.createProducer()) {
+            for (int index = 0; index < idCount + 1000; index++) {
+                String value = "{\"event_id\": \"" + idPrefix + index % idCount + "\", \"event_time\": "
+                        + System.currentTimeMillis() + "}";
+                producer.sendValue(index % 2, value.getBytes(UTF_8));
+            }
         }
+        JsonNode status = job.waitForState("FAILED", 0);
+        assertThat(status.path("reason").asText()).contains("memory limit", "worker-0", "resume");
+        assertThat(status.path("attempt").asInt()).isEqualTo(1);
 
         cluster.stopCluster();
         cluster.startCluster("--worker-heap=1g");
         job.resumeJob();
-        job.waitForCommit();
-        assertThat(cluster.runSuccessfully("verify", job.writeFile())).contains("verdict: EXACT");
+        assertThat(job.verifyOutput().canonicalCount()).isEqualTo(idCount);
     }
 }
