@@ -54,7 +54,7 @@ def parse_options() -> argparse.Namespace:
     tools.add_argument("--recount-heap", help="heap of the recount, such as 32g")
     for name, command in [("cluster", "cluster start"), ("load", "load"), ("verify", "verify")]:
         tools.add_argument(
-            f"--{name}-options", type=shlex.split, default=[], metavar="'OPTIONS'",
+            f"--{name}-options", type=shlex.split, action="extend", default=[], metavar="'OPTIONS'",
             help=f"passed to 'gangway {command}'; write --{name}-options='--name value'",
         )
     tools.add_argument("--output", type=Path, help="directory that receives summary.json, all reports and node logs")
