@@ -18,6 +18,7 @@ import dev.gangway.simulation.scenario.Choices;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
+import dev.gangway.worker.task.Experiments;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -103,6 +104,7 @@ public final class SimulatedCluster {
                 addresses,
                 List.copyOf(coordinatorAddresses.values()),
                 loopMemoryBytes * addresses.size(),
+                shape.standbyCopies(),
                 experiments);
         new Worker(
                         config,

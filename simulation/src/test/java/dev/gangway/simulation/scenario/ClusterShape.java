@@ -3,6 +3,7 @@ package dev.gangway.simulation.scenario;
 import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
 
+import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.worker.task.Experiments;
 import java.util.List;
@@ -20,6 +21,7 @@ public record ClusterShape(
         long cacheBytes,
         long epochIntervalMs,
         long replicaRebuildDelayMs,
+        boolean standbyCopies,
         Experiments experiments) {
     /** No simulated job's state reaches this limit. */
     public static final long AMPLE_MEMORY_BYTES = 1 << 30;
@@ -48,8 +50,9 @@ public record ClusterShape(
                 !failoverOnly && choosePercent(random, 40) ? 1L << random.nextInt(15, 22) : AMPLE_MEMORY_BYTES,
                 chooseInt(random, 4, 16, 64) << 10,
                 chooseInt(random, 0, 32, 1024) << 10,
-                chooseInt(random, 10, 50, 50, 50, 100, 100, 100, 100),
+                choosePercent(random, 12) ? CoordinatorConfig.AUTOMATIC_EPOCH_INTERVAL : chooseInt(random, 50, 100),
                 chooseInt(random, 1_000, 5_000),
+                choosePercent(random, 75),
                 new Experiments(choosePercent(random, 85), chooseInt(random, 0, 0, 1, 2, 3), slowKeyGroup));
     }
 
