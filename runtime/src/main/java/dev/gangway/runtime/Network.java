@@ -12,6 +12,12 @@ public interface Network {
     /** A longer frame closes its connection. */
     int MAX_FRAME_BYTES = 64 << 20;
 
+    /** The same for {@link #listenForClients}, as soon as the length prefix arrives. */
+    int MAX_CLIENT_FRAME_BYTES = 16 << 20;
+
+    /** Above this size of all incomplete frames of a client port, the connection with the largest one is closed. */
+    long MAX_PARTIAL_CLIENT_BYTES = 128 << 20;
+
     /**
      * Accepts connections on {@code address}; {@code acceptor} returns the listener of each. With TLS, a peer without
      * {@link Role#NODE} is refused.

@@ -12,6 +12,7 @@ import dev.gangway.log.kafka.produce.ProduceHandler;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.ApiTable;
 import dev.gangway.log.kafka.wire.KafkaServer;
+import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
@@ -43,7 +44,8 @@ public final class KafkaEndpoint {
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);
         OffsetHandler offsetHandler = new OffsetHandler(groups, service, views);
-        fetchHandler = new FetchHandler(service, views, loop);
+        ResponseBudget responses = new ResponseBudget(loop);
+        fetchHandler = new FetchHandler(service, views, loop, responses);
 
         ApiTable apis = new ApiTable();
         apis.add(ApiKeys.PRODUCE, 8, produceHandler::handleProduce);
@@ -63,7 +65,7 @@ public final class KafkaEndpoint {
         apis.add(ApiKeys.DESCRIBE_GROUPS, 4, membershipHandler::handleDescribeGroups);
         apis.add(ApiKeys.OFFSET_COMMIT, 6, offsetHandler::handleOffsetCommit);
         apis.add(ApiKeys.OFFSET_FETCH, 5, offsetHandler::handleOffsetFetch);
-        server = new KafkaServer(environment, apis, service);
+        server = new KafkaServer(environment, apis, service, responses);
     }
 
     /** Call on the event loop. */

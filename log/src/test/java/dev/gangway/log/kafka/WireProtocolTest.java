@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -156,6 +157,29 @@ class WireProtocolTest {
         assertThat(cluster.getReadCount()).isLessThan(30);
         client.connection.setReadEnabled(true);
         waitForResponses(client, 101);
+    }
+
+    @Test
+    void boundsTheResponsesOfAllClientsAndDisconnectsThoseThatDoNotRead() {
+        RawClient producer = connect();
+        for (int partition = 0; partition < 8; partition++) {
+            call(producer, createProduce(-1, partition, 1_000_000), 8, ProduceResponseData.class);
+        }
+        List<RawClient> stalledClients =
+                Stream.generate(this::connect).limit(100).toList();
+        for (RawClient client : stalledClients) {
+            client.connection.setReadEnabled(false);
+            client.send(createFetch(), 11);
+        }
+        simulator.runFor(Duration.ofMillis(500));
+        assertThat(cluster.getReadCount()).isLessThan(300);
+
+        assertThat(call(connect(), createFetch(), 11, FetchResponseData.class)
+                        .responses()
+                        .get(0)
+                        .partitions())
+                .filteredOn(partition -> partition.records().sizeInBytes() > 0)
+                .isNotEmpty();
     }
 
     @Test

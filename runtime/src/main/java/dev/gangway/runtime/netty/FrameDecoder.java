@@ -1,10 +1,10 @@
 package dev.gangway.runtime.netty;
 
 import dev.gangway.runtime.MalformedFrameException;
-import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +24,17 @@ final class FrameDecoder {
     private static final int MIN_DIRECT_READ_BYTES = 16 << 10;
 
     private final ByteBufAllocator allocator;
+    private final int maxFrameBytes;
+    private final LongConsumer capacityListener;
     private int prefixByteCount;
     private int frameLength;
     private @Nullable ByteBuf partialFrame;
 
-    FrameDecoder(ByteBufAllocator allocator) {
+    /** {@code capacityListener} receives the capacity of an incomplete frame that is above the minimum, or else 0. */
+    FrameDecoder(ByteBufAllocator allocator, int maxFrameBytes, LongConsumer capacityListener) {
         this.allocator = allocator;
+        this.maxFrameBytes = maxFrameBytes;
+        this.capacityListener = capacityListener;
     }
 
     /** A retained buffer for the next socket read, to be passed to {@link #decode}; null if any buffer will do. */
@@ -40,7 +45,7 @@ final class FrameDecoder {
             return null;
         }
         if (!frame.isWritable()) {
-            frame.capacity(computeCapacity(frame.writerIndex()));
+            frame.capacity(reserveCapacity(frame.writerIndex()));
         }
         return frame.retain();
     }
@@ -65,6 +70,7 @@ final class FrameDecoder {
         if (partialFrame != null) {
             partialFrame.release();
             partialFrame = null;
+            capacityListener.accept(0);
         }
     }
 
@@ -75,9 +81,8 @@ final class FrameDecoder {
             }
             frameLength = frameLength << Byte.SIZE | input.readUnsignedByte();
         }
-        if (frameLength < 0 || frameLength > Network.MAX_FRAME_BYTES) {
-            throw new MalformedFrameException(
-                    "frameLength=" + frameLength + " is not between 0 and " + Network.MAX_FRAME_BYTES);
+        if (frameLength < 0 || frameLength > maxFrameBytes) {
+            throw new MalformedFrameException("frameLength=" + frameLength + " is not between 0 and " + maxFrameBytes);
         }
         return true;
     }
@@ -88,11 +93,11 @@ final class FrameDecoder {
                 emit(input.readRetainedSlice(frameLength), consumer);
                 return;
             }
-            partialFrame = allocator.directBuffer(computeCapacity(input.readableBytes()));
+            partialFrame = allocator.directBuffer(reserveCapacity(input.readableBytes()));
         }
         int byteCount = Math.min(input.readableBytes(), frameLength - partialFrame.writerIndex());
         if (partialFrame.writableBytes() < byteCount) {
-            partialFrame.capacity(computeCapacity(partialFrame.writerIndex() + byteCount));
+            partialFrame.capacity(reserveCapacity(partialFrame.writerIndex() + byteCount));
         }
         emitIfComplete(partialFrame.writeBytes(input, byteCount), consumer);
     }
@@ -100,6 +105,7 @@ final class FrameDecoder {
     private void emitIfComplete(ByteBuf frame, Consumer<ByteBuf> consumer) {
         if (frame.writerIndex() == frameLength) {
             partialFrame = null;
+            capacityListener.accept(0);
             emit(frame, consumer);
         }
     }
@@ -110,7 +116,9 @@ final class FrameDecoder {
         consumer.accept(frame);
     }
 
-    private int computeCapacity(int receivedBytes) {
-        return (int) Math.min(frameLength, Math.max(MIN_CAPACITY_BYTES, (long) receivedBytes * GROWTH_FACTOR));
+    private int reserveCapacity(int receivedBytes) {
+        int capacity = (int) Math.min(frameLength, Math.max(MIN_CAPACITY_BYTES, (long) receivedBytes * GROWTH_FACTOR));
+        capacityListener.accept(capacity > MIN_CAPACITY_BYTES ? capacity : 0);
+        return capacity;
     }
 }

@@ -56,12 +56,17 @@ final class NettyNetwork implements Network {
 
     @Override
     public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
-        bind(address, new AcceptHandler(address, acceptor, tls == null ? null : tls.nodeListener()));
+        bind(
+                address,
+                new AcceptHandler(address, acceptor, tls == null ? null : tls.nodeListener(), FrameLimits.FOR_NODES));
     }
 
     @Override
     public void listenForClients(Address address, Function<Connection, Connection.Listener> acceptor) {
-        bind(address, new AcceptHandler(address, acceptor, tls == null ? null : tls.clientListener()));
+        bind(
+                address,
+                new AcceptHandler(
+                        address, acceptor, tls == null ? null : tls.clientListener(), FrameLimits.createForClients()));
     }
 
     @Override
@@ -95,7 +100,7 @@ final class NettyNetwork implements Network {
                         SslHandler sslHandler = tls == null
                                 ? null
                                 : tls.outgoing().newHandler(allocator, address.host(), address.port());
-                        initializeChannel(channel, sslHandler, connection);
+                        initializeChannel(channel, sslHandler, FrameLimits.FOR_NODES, connection);
                     }
                 })
                 .connect(resolved)
@@ -131,8 +136,12 @@ final class NettyNetwork implements Network {
                 "cannot listen on address=" + address + ": " + cause.getMessage(), new IOException(cause));
     }
 
-    private void initializeChannel(Channel channel, @Nullable SslHandler sslHandler, NettyConnection connection) {
-        FrameDecoder decoder = new FrameDecoder(allocator);
+    private void initializeChannel(
+            Channel channel, @Nullable SslHandler sslHandler, FrameLimits limits, NettyConnection connection) {
+        FrameDecoder decoder = new FrameDecoder(allocator, limits.maxFrameBytes(), limits.openAccount(() -> {
+            LOG.warn("Closing the connection with {}: incomplete frames exceed their limit", channel.remoteAddress());
+            channel.eventLoop().execute(channel::close);
+        }));
         transport.configureSocket(channel.config());
         channel.config().setAllocator(allocator);
         channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(sslHandler == null ? decoder : null));
@@ -151,12 +160,17 @@ final class NettyNetwork implements Network {
         private final Address address;
         private final Function<Connection, Connection.Listener> acceptor;
         private final @Nullable SslContext sslContext;
+        private final FrameLimits limits;
 
         AcceptHandler(
-                Address address, Function<Connection, Connection.Listener> acceptor, @Nullable SslContext sslContext) {
+                Address address,
+                Function<Connection, Connection.Listener> acceptor,
+                @Nullable SslContext sslContext,
+                FrameLimits limits) {
             this.address = address;
             this.acceptor = acceptor;
             this.sslContext = sslContext;
+            this.limits = limits;
         }
 
         @Override
@@ -168,6 +182,7 @@ final class NettyNetwork implements Network {
                     initializeChannel(
                             registered,
                             sslContext == null ? null : sslContext.newHandler(allocator),
+                            limits,
                             NettyConnection.createIncoming(loop, allocator, acceptor));
                 }
             });

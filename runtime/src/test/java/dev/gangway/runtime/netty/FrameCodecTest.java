@@ -28,7 +28,7 @@ class FrameCodecTest {
             encoder.add(allocator.directBuffer().writeBytes(expected.get(index)));
         }
         ByteBuf stream = Unpooled.wrappedBuffer(encoder.drain().toArray(ByteBuf[]::new));
-        FrameDecoder decoder = new FrameDecoder(allocator);
+        FrameDecoder decoder = new FrameDecoder(allocator, Network.MAX_FRAME_BYTES, capacity -> {});
         List<byte[]> actual = new ArrayList<>();
         while (stream.isReadable()) {
             ByteBuf target = random.nextBoolean() ? decoder.retainReadTarget() : null;
@@ -47,7 +47,7 @@ class FrameCodecTest {
 
     @Example
     void allocatesForTheBytesReceivedNotForTheLengthPrefix() {
-        FrameDecoder decoder = new FrameDecoder(allocator);
+        FrameDecoder decoder = new FrameDecoder(allocator, Network.MAX_FRAME_BYTES, capacity -> {});
         decoder.decode(Unpooled.buffer().writeInt(Network.MAX_FRAME_BYTES).writeZero(10), ByteBuf::release);
         assertThat(allocator.metric().usedDirectMemory()).isEqualTo(FrameDecoder.MIN_CAPACITY_BYTES);
         decoder.release();

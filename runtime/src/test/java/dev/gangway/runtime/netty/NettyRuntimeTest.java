@@ -9,6 +9,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -132,6 +133,40 @@ class NettyRuntimeTest {
     }
 
     @Test
+    void refusesAnOversizedClientFrameAtItsLengthPrefix() throws Exception {
+        Address address = listenForClients(new RecordingListener());
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            new DataOutputStream(socket.getOutputStream()).writeInt(Network.MAX_CLIENT_FRAME_BYTES + 1);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void closesAClientWhenTheIncompleteFramesOfAllExceedTheirLimit() throws Exception {
+        RecordingListener server = new RecordingListener();
+        Address address = listenForClients(server);
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (long heldBytes = 0;
+                    heldBytes <= Network.MAX_PARTIAL_CLIENT_BYTES;
+                    heldBytes += Network.MAX_CLIENT_FRAME_BYTES) {
+                assertThat(server.closed).isNotDone();
+                Socket socket = new Socket(address.host(), address.port());
+                sockets.add(socket);
+                new DataOutputStream(socket.getOutputStream()).writeInt(Network.MAX_CLIENT_FRAME_BYTES);
+                socket.getOutputStream().write(new byte[Network.MAX_CLIENT_FRAME_BYTES - 1]);
+            }
+            server.closed.get();
+            sockets.get(sockets.size() - 1).getOutputStream().write(0);
+            assertThat(server.frames.take()).hasSize(Network.MAX_CLIENT_FRAME_BYTES);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void reportsRefusedConnectionAsClose() throws Exception {
         Environment environment = runtime.createEnvironment("test", 0);
         Address address = findFreeAddress();
@@ -194,6 +229,15 @@ class NettyRuntimeTest {
             Environment environment, Address address, Function<Connection, Connection.Listener> acceptor) {
         return callOnLoop(environment, () -> {
             environment.network().listen(address, acceptor);
+            return address;
+        });
+    }
+
+    private Address listenForClients(Connection.Listener listener) throws IOException {
+        Environment environment = runtime.createEnvironment("test", 1);
+        Address address = findFreeAddress();
+        return callOnLoop(environment, () -> {
+            environment.network().listenForClients(address, connection -> listener);
             return address;
         });
     }

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.fetch;
 
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.EventLoop;
 import java.util.LinkedHashSet;
@@ -17,17 +18,19 @@ public final class FetchHandler {
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
+    private final ResponseBudget budget;
     private final Set<PendingFetch> pendingFetches = new LinkedHashSet<>();
     private final Set<Integer> changedShardIds = new LinkedHashSet<>();
 
-    public FetchHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
+    public FetchHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
         this.service = service;
         this.views = views;
         this.loop = loop;
+        this.budget = budget;
     }
 
     public void handleFetch(KafkaRequest<FetchRequestData> request) {
-        PendingFetch fetch = new PendingFetch(request, service, views.getView(), pendingFetches::remove);
+        PendingFetch fetch = new PendingFetch(request, service, views.getView(), budget, pendingFetches::remove);
         pendingFetches.add(fetch);
         long waitMs = request.getBody().minBytes() <= 0
                 ? 0

@@ -4,6 +4,7 @@ import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.wire.BufferRecords;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.ReadResult;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * answered after the first round that yields records or an error, or that ends after the wait is over.
  */
 final class PendingFetch {
-    /** No further read starts once a response has this size. */
+    /** No further read starts once a response has this size, or its smaller share of the {@link ResponseBudget}. */
     private static final int TARGET_RESPONSE_BYTES = 8 << 20;
 
     private static final int MAX_RESPONSE_BYTES = 32 << 20;
@@ -50,6 +51,7 @@ final class PendingFetch {
     private final KafkaRequest<FetchRequestData> request;
     private final PartitionService service;
     private final ClusterView view;
+    private final ResponseBudget budget;
     private final Consumer<PendingFetch> answerListener;
     private final FetchResponseData response = new FetchResponseData();
     private final List<Partition> partitions = new ArrayList<>();
@@ -62,6 +64,7 @@ final class PendingFetch {
     private boolean changedWhileReading;
     private boolean startingReads;
     private int runningReadCount;
+    private int reservedBytes;
     private int bytesPerRead;
     private int recordBytes;
     private int referencedBytes;
@@ -70,10 +73,12 @@ final class PendingFetch {
             KafkaRequest<FetchRequestData> request,
             PartitionService service,
             ClusterView view,
+            ResponseBudget budget,
             Consumer<PendingFetch> answerListener) {
         this.request = request;
         this.service = service;
         this.view = view;
+        this.budget = budget;
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
@@ -146,8 +151,15 @@ final class PendingFetch {
                 }
             }
         }
-        bytesPerRead = Math.max(MIN_READ_BYTES, getTargetBytes() / Math.max(1, unreadPartitions.size()));
-        startReads();
+        if (unreadPartitions.isEmpty()) {
+            finishRound();
+        } else {
+            budget.reserveBytes(Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES), byteCount -> {
+                reservedBytes = byteCount;
+                bytesPerRead = Math.max(MIN_READ_BYTES, byteCount / unreadPartitions.size());
+                startReads();
+            });
+        }
     }
 
     /** A read may complete inside the call, so this method guards against recursion. */
@@ -156,9 +168,7 @@ final class PendingFetch {
             return;
         }
         startingReads = true;
-        while (!unreadPartitions.isEmpty()
-                && runningReadCount < MAX_CONCURRENT_READS
-                && recordBytes < getTargetBytes()) {
+        while (!unreadPartitions.isEmpty() && runningReadCount < MAX_CONCURRENT_READS && recordBytes < reservedBytes) {
             Partition partition = unreadPartitions.remove();
             FetchPartition requested = partition.requested;
             int maxBytes = Math.min(Math.min(requested.partitionMaxBytes(), bytesPerRead), maxResponseBytes);
@@ -201,6 +211,8 @@ final class PendingFetch {
     }
 
     private void finishRound() {
+        budget.releaseBytes(reservedBytes);
+        reservedBytes = 0;
         if (answerDue) {
             state = State.ANSWERED;
             if (timer != null) {
@@ -226,10 +238,6 @@ final class PendingFetch {
     private void setError(PartitionData result, Errors error) {
         result.setErrorCode(error.code());
         answerDue = true;
-    }
-
-    private int getTargetBytes() {
-        return Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES);
     }
 
     /** Only committed records are visible, so both isolation levels end at the same offset. */

@@ -1,6 +1,7 @@
 package dev.gangway.log.kafka.wire;
 
 import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Role;
@@ -38,6 +39,8 @@ final class KafkaConnection implements Connection.Listener {
     private final Connection connection;
     private final Environment environment;
     private final ApiTable apis;
+    private final ConnectionBudget.Account requestAccount;
+    private final ResponseBudget responses;
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
@@ -51,12 +54,23 @@ final class KafkaConnection implements Connection.Listener {
     private boolean closeReported;
 
     KafkaConnection(
-            long id, Connection connection, Environment environment, ApiTable apis, CloseListener closeListener) {
+            long id,
+            Connection connection,
+            Environment environment,
+            ApiTable apis,
+            ConnectionBudget requests,
+            ResponseBudget responses,
+            CloseListener closeListener) {
         this.id = id;
         this.connection = connection;
         this.environment = environment;
         this.apis = apis;
+        this.responses = responses;
         this.closeListener = closeListener;
+        requestAccount = requests.openAccount(() -> {
+            LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
+            environment.loop().execute(this::abort);
+        });
     }
 
     @Override
@@ -95,6 +109,10 @@ final class KafkaConnection implements Connection.Listener {
         return id;
     }
 
+    long getUnsentBytes() {
+        return closed ? 0 : connection.getPendingBytes();
+    }
+
     boolean hasRole(Role role) {
         return connection.hasRole(role);
     }
@@ -115,6 +133,9 @@ final class KafkaConnection implements Connection.Listener {
             sendFinishedResponses();
         }
         advancing = false;
+        // The log has copied the batches of a running produce request, and bounds them itself.
+        requestAccount.setHeldBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
+        responses.updateUnsentBytes(this);
         if (!closed) {
             connection.setReadEnabled(waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS);
         } else if (waitingFrames.isEmpty() && !closeReported) {
@@ -135,15 +156,19 @@ final class KafkaConnection implements Connection.Listener {
     }
 
     private boolean canStart(ByteBuf frame) {
-        if (!closed && connection.getPendingBytes() > MAX_UNSENT_BYTES) {
+        if (getUnsentBytes() > MAX_UNSENT_BYTES) {
             schedulePoll();
             return false;
         }
         return runningRequests.isEmpty()
                 || (isApi(frame, ApiKeys.PRODUCE)
-                        && runningRequests.element().getApiKey() == ApiKeys.PRODUCE
+                        && isProducing()
                         && runningRequests.size() < MAX_RUNNING_REQUESTS
                         && runningBytes < MAX_RUNNING_BYTES);
+    }
+
+    private boolean isProducing() {
+        return !runningRequests.isEmpty() && runningRequests.element().getApiKey() == ApiKeys.PRODUCE;
     }
 
     private void schedulePoll() {

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka.wire;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Role;
 import java.util.Arrays;
@@ -13,16 +14,20 @@ import org.slf4j.LoggerFactory;
 public final class KafkaServer {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
     private static final int MAX_CONNECTIONS = 4096;
+    private static final long MAX_HELD_REQUEST_BYTES = 64 << 20;
 
     private final Environment environment;
     private final ApiTable apis;
     private final PartitionService service;
+    private final ResponseBudget responses;
+    private final ConnectionBudget requests = new ConnectionBudget(MAX_HELD_REQUEST_BYTES);
     private int connectionCount;
 
-    public KafkaServer(Environment environment, ApiTable apis, PartitionService service) {
+    public KafkaServer(Environment environment, ApiTable apis, PartitionService service, ResponseBudget responses) {
         this.environment = environment;
         this.apis = apis;
         this.service = service;
+        this.responses = responses;
     }
 
     public void listen(Address address) {
@@ -32,8 +37,8 @@ public final class KafkaServer {
     private Connection.Listener accept(Connection connection) {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
-        KafkaConnection client =
-                new KafkaConnection(connectionId, connection, environment, apis, (produced, orderly) -> {
+        KafkaConnection client = new KafkaConnection(
+                connectionId, connection, environment, apis, requests, responses, (produced, orderly) -> {
                     connectionCount--;
                     if (produced) {
                         service.closeProducerConnection(connectionId, orderly);

@@ -1,6 +1,7 @@
 package dev.gangway.log.kafka.wire;
 
 import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -18,7 +19,7 @@ import org.apache.kafka.common.record.MemoryRecords;
  * a crafted request.
  */
 final class RequestReader extends ByteBufferAccessor {
-    static final int MAX_PRODUCE_REQUEST_BYTES = 16 << 20;
+    static final int MAX_PRODUCE_REQUEST_BYTES = Network.MAX_CLIENT_FRAME_BYTES;
     static final int MAX_OTHER_REQUEST_BYTES = 1 << 20;
 
     /** API key, version and correlation id. */
