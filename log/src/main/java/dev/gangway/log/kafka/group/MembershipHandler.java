@@ -34,7 +34,7 @@ public final class MembershipHandler {
         this.groups = groups;
     }
 
-    /** The error for a transactional producer is one that both Java clients and librdkafka treat as fatal. */
+    /** The error for a transactional producer is the only one that both Java and librdkafka fail on with its message. */
     public void handleFindCoordinator(KafkaRequest<FindCoordinatorRequestData> request) {
         FindCoordinatorResponseData response =
                 new FindCoordinatorResponseData().setNodeId(-1).setPort(-1).setErrorMessage(null);
@@ -42,7 +42,7 @@ public final class MembershipHandler {
         Errors error = GroupRegistry.checkPermission(request, groupId);
         LogNodeInfo node = groups.findServingNode(groupId);
         if (request.getBody().keyType() != CoordinatorType.GROUP.id()) {
-            response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+            response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code())
                     .setErrorMessage(ProduceHandler.NO_TRANSACTIONS_MESSAGE);
         } else if (error != Errors.NONE) {
             response.setErrorCode(error.code());
