@@ -71,6 +71,9 @@ final class ReplicaStore implements AutoCloseable {
         if (best.isEmpty()) {
             return StoredLog.EMPTY;
         }
+        // After a process crash, the log that replaces the others may be only in the page cache.
+        ChecksummedFile.syncTree(best.get().getKey());
+        ChecksummedFile.syncPath(incarnationsDirectory);
         boolean damaged = false;
         for (Map.Entry<Path, StoredLog> entry : logs.entrySet()) {
             damaged |= entry.getValue().damaged();

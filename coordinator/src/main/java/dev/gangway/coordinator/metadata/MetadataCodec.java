@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.metadata;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
@@ -10,12 +11,14 @@ import java.util.zip.CRC32C;
 /**
  * Encodes commands and snapshots.
  *
- * <p>Layout: version (1 byte), CRC-32C of the body (4 bytes), the record as CBOR.
+ * <p>Layout: version (1 byte), CRC-32C of the body (4 bytes), the record as CBOR. Every field is required, since a
+ * default in place of a missing one, such as an attempt number of 0, would be a wrong state.
  */
 final class MetadataCodec {
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 5;
-    private static final ObjectMapper MAPPER = new CBORMapper();
+    private static final ObjectMapper MAPPER =
+            new CBORMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
     static {
         MAPPER.registerSubtypes(Change.class.getPermittedSubclasses());
@@ -49,7 +52,10 @@ final class MetadataCodec {
         try {
             return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw new IllegalStateException(
+                    "a metadata " + type.getSimpleName() + " has version=" + VERSION
+                            + " but not its fields, so another release wrote it; start that release: " + e.getMessage(),
+                    e);
         }
     }
 

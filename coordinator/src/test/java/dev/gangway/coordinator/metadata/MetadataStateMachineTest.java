@@ -122,4 +122,14 @@ class MetadataStateMachineTest {
         snapshot[0] = 2;
         assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("version=2");
     }
+
+    @Test
+    void snapshotWithoutAFieldIsRefusedByName() {
+        record IncompleteSnapshot(String clusterId) {}
+        byte[] snapshot = MetadataCodec.encode(new IncompleteSnapshot("cluster"));
+        assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContainingAll("another release", "lastCommandId");
+        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+    }
 }
