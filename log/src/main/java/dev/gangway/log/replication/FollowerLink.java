@@ -17,6 +17,12 @@ final class FollowerLink implements PeerConnection.Listener {
     static final int CHUNK_BYTES = 1 << 20;
     static final long MAX_UNSYNCED_BYTES = 16 << 20;
 
+    /**
+     * A recovering follower's backlog always fills its window, and live entries of other shards wait behind it in the
+     * network and the disk. See journal/several-hosts.md.
+     */
+    private static final long MAX_UNSYNCED_BACKLOG_BYTES = CHUNK_BYTES;
+
     private static final long KEEP_ALIVE_INTERVAL_MS = 250;
 
     private final LocalNode node;
@@ -36,6 +42,11 @@ final class FollowerLink implements PeerConnection.Listener {
         long joinPosition;
         long sentCommitPosition;
         boolean reading;
+
+        boolean isWindowFull() {
+            long limitBytes = nextPosition < joinPosition ? MAX_UNSYNCED_BACKLOG_BYTES : MAX_UNSYNCED_BYTES;
+            return nextPosition - Math.max(startPosition, syncedPosition) >= limitBytes;
+        }
     }
 
     FollowerLink(LocalNode node, Leader leader, ShardStore store, String peerId) {
@@ -112,8 +123,7 @@ final class FollowerLink implements PeerConnection.Listener {
         if (current == null
                 || current.reading
                 || current.nextPosition == log.getEndPosition()
-                || current.nextPosition - Math.max(current.startPosition, current.syncedPosition)
-                        >= MAX_UNSYNCED_BYTES) {
+                || current.isWindowFull()) {
             return;
         }
         if (current.nextPosition < log.getStartPosition()) {
