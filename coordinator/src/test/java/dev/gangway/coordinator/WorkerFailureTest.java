@@ -227,6 +227,22 @@ class WorkerFailureTest {
     }
 
     @Test
+    void brokenConnectionsOfSeveralWorkersExcludeTheirHost() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 0, 4, 3);
+        for (int index = 0; index < 6; index++) {
+            cluster.addWorker(4, "host-" + index / 3);
+        }
+        cluster.runForMs(500);
+        cluster.submitJob("job", 6);
+
+        cluster.workers.get("worker-0").failAttempts("connection closed", "worker-3", false);
+        cluster.workers.get("worker-1").failAttempts("connection closed", "worker-4", false);
+
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
+                .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-2");
+    }
+
+    @Test
     void errorOfTheOnlyWorkerRestartsWithBackoff() {
         SimulatedCluster cluster = startJob(1, 1);
         for (int round = 0; round < 400; round++) {

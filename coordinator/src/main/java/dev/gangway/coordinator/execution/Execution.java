@@ -33,6 +33,7 @@ public final class Execution {
     private final long startMs;
     private final int earlierErrorCount;
     private final Tally suspects = new Tally();
+    private final BrokenLinks brokenLinks = new BrokenLinks();
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
     private boolean stopped;
@@ -142,7 +143,7 @@ public final class Execution {
 
     void handleReport(WorkerSession session, NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.AttemptFailed error) {
-            handleError(session.getNodeId(), error);
+            handleError(session, error);
         } else if (failure != null) {
             return;
         } else if (report instanceof NodeMessage.EpochPrepared epoch) {
@@ -150,8 +151,7 @@ public final class Execution {
             if (violation != null) {
                 LOG.error("Invalid report of worker {}: {}", session.getNodeId(), violation);
                 driver.stop();
-                handleError(
-                        session.getNodeId(), new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
+                handleError(session, new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
             }
         } else if (report instanceof NodeMessage.Restored) {
             driver.handleRestored();
@@ -160,7 +160,8 @@ public final class Execution {
         }
     }
 
-    private void handleError(String workerId, NodeMessage.AttemptFailed error) {
+    private void handleError(WorkerSession session, NodeMessage.AttemptFailed error) {
+        String workerId = session.getNodeId();
         String reason = error.reason().substring(0, Math.min(error.reason().length(), MAX_REASON_LENGTH));
         String cause = "worker " + workerId + ": " + reason;
         if (error.fatal()) {
@@ -171,6 +172,10 @@ public final class Execution {
         String peer = error.peer();
         if (peer != null && driver.getWorkerIds().contains(peer)) {
             suspects.addVotes(peer, 1.5);
+            WorkerSession peerSession = membership.findLiveWorker(peer);
+            if (peerSession != null) {
+                brokenLinks.recordLink(session, peerSession);
+            }
             membership.stopAwaiting(peer, "lost its connection to " + workerId);
         }
         if (reportedError == null) {
@@ -184,8 +189,21 @@ public final class Execution {
     private void blameSuspect(String cause) {
         if (failure == null && !stopped) {
             String workerId = requireNonNull(suspects.findLeader());
-            membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
+            WorkerSession suspect = membership.findLiveWorker(workerId);
+            if (suspect != null && brokenLinks.isHostAffected(suspect.getHost())) {
+                excludeHost(suspect.getHost(), cause);
+            } else {
+                membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
+            }
             fail(new AttemptFailure(workerId, cause, false));
+        }
+    }
+
+    private void excludeHost(String host, String cause) {
+        for (WorkerSession worker : membership.getWorkers()) {
+            if (worker.getHost().equals(host)) {
+                membership.getExclusions().recordFault(worker.getNodeId(), Exclusions.Fault.BLOCKING, cause);
+            }
         }
     }
 
