@@ -55,8 +55,13 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
             while (idBatch.idCount < RESTORE_BATCH_ID_COUNT && entry.readNextEntry()) {
                 idBatch.addId(entry.getTime(), entry.getKeyOffset());
             }
-            ids.addIds(idBatch);
+            ids.restoreIds(idBatch);
         } while (idBatch.idCount == RESTORE_BATCH_ID_COUNT);
+    }
+
+    /** Finishes the work that {@link #applyChangelog} has deferred, which the first epoch would do otherwise. */
+    public void buildIndex() {
+        ids.indexDeferredIds();
     }
 
     @Override

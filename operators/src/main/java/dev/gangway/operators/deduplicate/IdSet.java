@@ -3,7 +3,9 @@ package dev.gangway.operators.deduplicate;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.SegmentedHashTable;
+import dev.gangway.operators.state.StateLimitException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
@@ -20,6 +22,7 @@ final class IdSet extends SegmentedHashTable {
     private static final int POSITION_BITS = PAYLOAD_BITS;
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
+    private static final int MAX_DEFERRED_COUNT = 1 << 23;
     private static final int PREFETCH_ID_COUNT = 256;
 
     /** Most ids are new, and the probe for one ends at an empty slot. */
@@ -29,6 +32,12 @@ final class IdSet extends SegmentedHashTable {
     private final IdLog log = new IdLog();
     private final IdLog.Cursor candidate = log.createCursor();
     private long nextSweepPosition = 1L << Integer.SIZE;
+
+    /** The slots of the first restored ids, which are not in the index yet; null once the index is in use. */
+    private long @Nullable [] deferredSlots = new long[0];
+
+    private int deferredCount;
+    private long firstDeferredTime;
 
     IdSet(long retentionMs) {
         this.retentionMs = retentionMs;
@@ -47,11 +56,53 @@ final class IdSet extends SegmentedHashTable {
     }
 
     long getTotalMemoryBytes() {
-        return getMemoryBytes() + log.getMemoryBytes();
+        long deferredBytes = deferredSlots == null ? 0 : (long) deferredSlots.length * Long.BYTES;
+        return getMemoryBytes() + log.getMemoryBytes() + deferredBytes;
+    }
+
+    /**
+     * Adds ids from the changelog. Those within one retention of the first are all different and need no lookup, so they
+     * are indexed together, by {@link #indexDeferredIds}.
+     */
+    void restoreIds(IdBatch batch) {
+        long[] slots = deferredSlots;
+        if (batch.idCount == 0) {
+            return;
+        }
+        if (deferredCount == 0) {
+            firstDeferredTime = batch.times[0];
+        }
+        int newCount = deferredCount + batch.idCount;
+        if (slots == null
+                || newCount > MAX_DEFERRED_COUNT
+                || batch.times[batch.idCount - 1] - firstDeferredTime > retentionMs) {
+            addIds(batch);
+            return;
+        }
+        if (slots.length < newCount) {
+            slots = Arrays.copyOf(slots, 2 * newCount);
+            deferredSlots = slots;
+        }
+        byte[] array = batch.array;
+        for (int index = 0; index < batch.idCount; index++) {
+            int offset = batch.offsets[index];
+            long position = log.appendEntry(batch.times[index], 0, array, offset, Key.getEncodedLength(array, offset));
+            slots[deferredCount++] = encodeSlot(batch.hashes[index], position);
+        }
+    }
+
+    /** Indexes the ids that {@link #restoreIds} has deferred, if any. Later ids are then indexed as they arrive. */
+    void indexDeferredIds() {
+        if (deferredSlots != null && deferredCount > 0) {
+            loadSlots(deferredSlots, deferredCount);
+            deferredSlots = null;
+        }
     }
 
     /** Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#results}. */
     void addIds(IdBatch batch) {
+        indexDeferredIds();
+        deferredSlots = null;
         for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
             int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
             sweepAheadOfTail();
@@ -65,6 +116,10 @@ final class IdSet extends SegmentedHashTable {
 
     /** Removes the entries at or after {@code watermark}. */
     void undoFrom(long watermark) {
+        if (log.getLastTime() < watermark) {
+            return;
+        }
+        indexDeferredIds();
         IdLog.Cursor entry = log.createCursor();
         entry.seekTime(watermark);
         long newTail = entry.getPosition();
@@ -85,6 +140,9 @@ final class IdSet extends SegmentedHashTable {
     /** Frees entries that no copy at or after {@code watermark} can duplicate. */
     void releaseBefore(long watermark) {
         log.releaseBefore(watermark - retentionMs);
+        if (log.getEntryCount() < deferredCount) {
+            indexDeferredIds();
+        }
         shrinkSegment(log.getEntryCount());
     }
 
@@ -134,7 +192,7 @@ final class IdSet extends SegmentedHashTable {
     private void sweepAheadOfTail() {
         while (nextSweepPosition <= log.getTailPosition()) {
             if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
-                throw new IllegalStateException("one key group retains idCount=" + getIdCount() + " in more than "
+                throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
                         + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
             }
             nextSweepPosition += sweepNextSegment();

@@ -177,6 +177,35 @@ public abstract class SegmentedHashTable {
         segment[REMAINING_INSERTS_INDEX]++;
     }
 
+    /**
+     * Fills the empty table with the first {@code count} of {@code slots}, which belong to different keys. It sorts them
+     * by segment, so each segment is written once, while it is in the cache.
+     */
+    protected final void loadSlots(long[] slots, int count) {
+        directoryDepth = 0;
+        while (chooseSlotCount(count >>> directoryDepth) > MAX_SEGMENT_WORDS && directoryDepth < MAX_DEPTH) {
+            directoryDepth++;
+        }
+        segmentCount = 1 << directoryDepth;
+        directory = new long[segmentCount][];
+        int[] positions = new int[segmentCount + 1];
+        for (int index = 0; index < count; index++) {
+            positions[getDirectoryIndex(getHash(slots[index])) + 1]++;
+        }
+        for (int directoryIndex = 0; directoryIndex < segmentCount; directoryIndex++) {
+            positions[directoryIndex + 1] += positions[directoryIndex];
+        }
+        long[] sortedSlots = new long[count];
+        for (int index = 0; index < count; index++) {
+            sortedSlots[positions[getDirectoryIndex(getHash(slots[index]))]++] = slots[index];
+        }
+        for (int directoryIndex = 0, start = 0; directoryIndex < segmentCount; start = positions[directoryIndex++]) {
+            int hash = (int) ((long) directoryIndex << (Integer.SIZE - directoryDepth));
+            int end = positions[directoryIndex];
+            fillSegment(installSegment(hash, directoryDepth, chooseSlotCount(end - start)), sortedSlots, start, end);
+        }
+    }
+
     /** Rebuilds one segment, in round-robin order, and returns its {@link #getHashSpan}. */
     protected final long sweepNextSegment() {
         long hashSpan = getHashSpan(getSegment(sweepHash));
@@ -219,18 +248,18 @@ public abstract class SegmentedHashTable {
                 || (liveCount > MIN_REUSED_LOAD * oldSlotCount && liveCount <= MAX_REUSED_LOAD * oldSlotCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
             segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(oldSlotCount, hash);
-            fillSegment(segment, scratch, 0, liveCount);
+            fillSegment(segment, scratch.liveSlots, 0, liveCount);
             return;
         }
         slotCount -= oldSlotCount;
         if (newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
-            splitSegment(hash, depth, scratch, liveCount);
+            splitSegment(hash, depth, scratch.liveSlots, liveCount);
         } else {
-            fillSegment(installSegment(hash, depth, newSlotCount), scratch, 0, liveCount);
+            fillSegment(installSegment(hash, depth, newSlotCount), scratch.liveSlots, 0, liveCount);
         }
     }
 
-    private void splitSegment(int hash, int depth, Scratch scratch, int liveCount) {
+    private void splitSegment(int hash, int depth, long[] liveSlots, int liveCount) {
         if (depth == directoryDepth) {
             long[][] doubled = new long[2 * directory.length][];
             Arrays.setAll(doubled, index -> directory[index / 2]);
@@ -238,7 +267,6 @@ public abstract class SegmentedHashTable {
             directoryDepth++;
         }
         int splitBit = 1 << (Integer.SIZE - 1 - depth);
-        long[] liveSlots = scratch.liveSlots;
         int lowerCount = 0;
         for (int index = 0; index < liveCount; index++) {
             long slot = liveSlots[index];
@@ -248,9 +276,9 @@ public abstract class SegmentedHashTable {
             }
         }
         long[] lower = installSegment(hash & ~splitBit, depth + 1, chooseSlotCount(lowerCount));
-        fillSegment(lower, scratch, 0, lowerCount);
+        fillSegment(lower, liveSlots, 0, lowerCount);
         long[] upper = installSegment(hash | splitBit, depth + 1, chooseSlotCount(liveCount - lowerCount));
-        fillSegment(upper, scratch, lowerCount, liveCount);
+        fillSegment(upper, liveSlots, lowerCount, liveCount);
         segmentCount++;
     }
 
@@ -268,13 +296,13 @@ public abstract class SegmentedHashTable {
     }
 
     /** Inserts live slots into an empty segment. A bitmap finds each free index without an unpredictable branch. */
-    private static void fillSegment(long[] segment, Scratch scratch, int fromIndex, int toIndex) {
+    private static void fillSegment(long[] segment, long[] liveSlots, int fromIndex, int toIndex) {
+        Scratch scratch = SCRATCH.get();
         int lastWord = segment.length / Long.SIZE;
         if (scratch.usedBits.length <= lastWord) {
             scratch.usedBits = new long[2 * lastWord + 1];
         }
         long[] usedBits = scratch.usedBits;
-        long[] liveSlots = scratch.liveSlots;
         Arrays.fill(usedBits, 0, lastWord, 0);
         usedBits[lastWord] = -1L << segment.length;
         usedBits[0] |= (1L << FIRST_SLOT_INDEX) - 1;
@@ -295,7 +323,7 @@ public abstract class SegmentedHashTable {
 
     /** Varies with {@code hash}, since segments that fill at the same rate would all be rebuilt in the same epochs. */
     private static long chooseInsertLimit(long segmentSlotCount, int hash) {
-        double fraction = Integer.toUnsignedLong(hash * JITTER_MULTIPLIER) / (double) (1L << Integer.SIZE);
+        double fraction = Integer.toUnsignedLong((hash ^ (hash >>> Short.SIZE)) * JITTER_MULTIPLIER) / (double) (1L << Integer.SIZE);
         return (long) (segmentSlotCount * (MIN_FULL_LOAD + fraction * (MAX_FULL_LOAD - MIN_FULL_LOAD)));
     }
 

@@ -24,6 +24,7 @@ public final class DeduplicateReplica extends KeyGroupReplica {
 
     @Override
     void followAppliedBatches() {
+        state.buildIndex();
         markCommitted(getAppliedThrough(), getAppliedThrough());
     }
 }
