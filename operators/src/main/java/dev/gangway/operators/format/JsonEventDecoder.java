@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Decodes one JSON object. Unknown members are validated and ignored; of two with one name, the last counts. */
 final class JsonEventDecoder implements EventDecoder {
     private static final JsonFactory JSON = new JsonFactory();
+    private static final Token[] TOKENS = Token.values();
+    private static final int MISSING = -1;
 
     /** A field of the job, and where its value lies in the current record. */
     private static final class Member {
         final EventField field;
         final byte[] name;
 
-        @Nullable
-        Token token;
+        /** The ordinal of its {@link Token}, or {@link #MISSING}. Storing a reference would need a write barrier. */
+        int tokenOrdinal;
 
         int start;
         int end;
@@ -46,9 +48,12 @@ final class JsonEventDecoder implements EventDecoder {
 
     @Override
     public DecodedEvent decodeValue(byte[] value, int offset, int length) {
-        text = value;
+        // Avoids the write barrier, as in ByteReader.wrap.
+        if (text != value) {
+            text = value;
+        }
         for (Member member : members) {
-            member.token = null;
+            member.tokenOrdinal = MISSING;
         }
         scanner.wrap(value, offset, length);
         scanObject();
@@ -81,11 +86,12 @@ final class JsonEventDecoder implements EventDecoder {
         }
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private void scanMember(Member member) {
         try {
             Token token = scanner.scanValue(1);
             // A number at the very end of a truncated value may have lost digits.
-            member.token = token == Token.INTEGER && scanner.isAtEnd() ? null : token;
+            member.tokenOrdinal = token == Token.INTEGER && scanner.isAtEnd() ? MISSING : token.ordinal();
             member.start = scanner.getTokenStart();
             member.end = scanner.getTokenEnd();
         } catch (MalformedDataException e) {
@@ -113,7 +119,7 @@ final class JsonEventDecoder implements EventDecoder {
     }
 
     private void convertMember(Member member) {
-        Token token = member.token;
+        Token token = member.tokenOrdinal == MISSING ? null : TOKENS[member.tokenOrdinal];
         if (token == null || token == Token.NULL) {
             throw new MalformedDataException(token == null ? "missing" : "value is null");
         }

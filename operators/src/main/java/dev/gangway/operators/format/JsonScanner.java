@@ -1,5 +1,7 @@
 package dev.gangway.operators.format;
 
+import static dev.gangway.operators.format.AsciiWords.HIGH_BITS;
+import static dev.gangway.operators.format.AsciiWords.ONES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
@@ -24,8 +26,6 @@ final class JsonScanner {
 
     private static final int END = -1;
     private static final int MAX_DEPTH = 200;
-    private static final long ONES = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final byte[] FALSE = "false".getBytes(US_ASCII);
     private static final byte[] NULL = "null".getBytes(US_ASCII);
@@ -37,7 +37,10 @@ final class JsonScanner {
     private int tokenEnd;
 
     void wrap(byte[] text, int offset, int length) {
-        this.text = text;
+        // Avoids the write barrier, as in ByteReader.wrap.
+        if (this.text != text) {
+            this.text = text;
+        }
         position = offset;
         limit = offset + length;
     }
@@ -215,8 +218,9 @@ final class JsonScanner {
 
     private void skipDigits(String expected) {
         int index = position;
-        while (index < limit && text[index] >= '0' && text[index] <= '9') {
-            index++;
+        for (int digitCount = Long.BYTES; digitCount == Long.BYTES && index < limit; index += digitCount) {
+            long word = Bytes.getPartialWord(text, index, Math.min(Long.BYTES, limit - index));
+            digitCount = AsciiWords.countLeadingDigits(word);
         }
         if (index == position) {
             throw createFailure(expected);

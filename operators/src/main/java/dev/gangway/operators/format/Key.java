@@ -57,9 +57,7 @@ public final class Key {
 
     /** {@code source} holds valid UTF-8. Throws {@link MalformedDataException} above {@link #MAX_CONTENT_BYTES}. */
     public Key setString(byte[] source, int offset, int byteCount) {
-        if (byteCount == KeyText.UUID_TEXT_BYTES && KeyText.parseUuid(source, offset, bytes, 1)) {
-            bytes[0] = UUID_TAG;
-            length = 1 + KeyText.UUID_BYTES;
+        if (byteCount == KeyText.UUID_TEXT_BYTES && KeyText.parseUuid(source, offset, this)) {
             return this;
         }
         long value = KeyText.parseCanonicalDecimal(source, offset, byteCount);

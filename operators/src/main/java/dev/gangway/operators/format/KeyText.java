@@ -12,15 +12,7 @@ final class KeyText {
     private static final int MAX_DECIMAL_DIGITS = 19;
     private static final byte[] MINIMUM_LONG = Long.toString(Long.MIN_VALUE).getBytes(US_ASCII);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
-    private static final byte[] HEX_VALUES = new byte[256];
     private static final int[] UUID_DIGIT_OFFSETS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-
-    static {
-        Arrays.fill(HEX_VALUES, (byte) -1);
-        for (int value = 0; value < HEX_DIGITS.length; value++) {
-            HEX_VALUES[HEX_DIGITS[value]] = (byte) value;
-        }
-    }
 
     private KeyText() {}
 
@@ -33,12 +25,13 @@ final class KeyText {
             return Long.MIN_VALUE;
         }
         long magnitude = 0;
-        for (int index = start; index < end; index++) {
-            int digit = text[index] - '0';
-            if (digit < 0 || digit > 9) {
+        int digitCount = (end - start - 1) % Long.BYTES + 1;
+        for (int index = start; index < end; index += digitCount, digitCount = Long.BYTES) {
+            long digits = AsciiWords.parseDigits(Bytes.getPartialWord(text, index, digitCount), digitCount);
+            if (digits < 0) {
                 return Long.MIN_VALUE;
             }
-            magnitude = magnitude * 10 + digit;
+            magnitude = magnitude * 100_000_000 + digits;
         }
         // 19 digits fit in 64 unsigned bits, so an overflow shows as a negative magnitude.
         if (magnitude < 0) {
@@ -48,25 +41,31 @@ final class KeyText {
     }
 
     static boolean isMinimumLong(byte[] text, int offset, int length) {
-        return Arrays.equals(text, offset, offset + length, MINIMUM_LONG, 0, MINIMUM_LONG.length);
+        return length == MINIMUM_LONG.length && Arrays.equals(text, offset, offset + length, MINIMUM_LONG, 0, MINIMUM_LONG.length);
     }
 
-    /** Returns whether the 36 bytes are a lowercase UUID. May overwrite 16 bytes of {@code target} in either case. */
-    static boolean parseUuid(byte[] text, int offset, byte[] target, int targetOffset) {
+    /** Returns whether the 36 bytes are a lowercase UUID, and if so stores it in {@code target}. */
+    static boolean parseUuid(byte[] text, int offset, Key target) {
         if (text[offset + 8] != '-'
                 || text[offset + 13] != '-'
                 || text[offset + 18] != '-'
                 || text[offset + 23] != '-') {
             return false;
         }
-        int signs = 0;
-        for (int index = 0; index < UUID_BYTES; index++) {
-            int digitOffset = offset + UUID_DIGIT_OFFSETS[index];
-            int value = HEX_VALUES[text[digitOffset] & 0xFF] << 4 | HEX_VALUES[text[digitOffset + 1] & 0xFF];
-            signs |= value;
-            target[targetOffset + index] = (byte) value;
+        long first = AsciiWords.parseHexDigits(Bytes.getLong(text, offset));
+        long second = AsciiWords.parseHexDigits(joinDigitGroups(text, offset + 9));
+        long third = AsciiWords.parseHexDigits(joinDigitGroups(text, offset + 19));
+        long fourth = AsciiWords.parseHexDigits(Bytes.getLong(text, offset + 28));
+        if ((first | second | third | fourth) < 0) {
+            return false;
         }
-        return signs >= 0;
+        target.setUuid(first | second << Integer.SIZE, third | fourth << Integer.SIZE);
+        return true;
+    }
+
+    /** The 4 characters before and the 4 after the hyphen at {@code offset + 4}. */
+    private static long joinDigitGroups(byte[] text, int offset) {
+        return Integer.toUnsignedLong(Bytes.getInt(text, offset)) | (long) Bytes.getInt(text, offset + 5) << Integer.SIZE;
     }
 
     static void writeUuid(byte[] source, int offset, ByteWriter output) {

@@ -7,8 +7,6 @@ import java.nio.charset.CharacterCodingException;
 
 /** UTF-8 validation, which allocates only for text that is not ASCII. */
 final class Utf8 {
-    private static final long HIGH_BITS = 0x8080808080808080L;
-
     private Utf8() {}
 
     static void validateText(byte[] text, int offset, int length) {
@@ -18,10 +16,10 @@ final class Utf8 {
         for (; index <= end - Long.BYTES; index += Long.BYTES) {
             bits |= Bytes.getLong(text, index);
         }
-        for (; index < end; index++) {
-            bits |= text[index];
+        if (index < end) {
+            bits |= Bytes.getPartialWord(text, index, end - index);
         }
-        if ((bits & HIGH_BITS) != 0) {
+        if ((bits & AsciiWords.HIGH_BITS) != 0) {
             try {
                 UTF_8.newDecoder().decode(ByteBuffer.wrap(text, offset, length));
             } catch (CharacterCodingException e) {
