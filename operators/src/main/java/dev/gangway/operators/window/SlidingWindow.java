@@ -26,7 +26,6 @@ final class SlidingWindow {
     /** For each size, the number of entries from its expiry cursor on whose counts were prefetched. */
     private final int[] prefetchedCounts;
 
-    private int prefetchedAddCount;
     private long windowEnd;
     private long work;
 
@@ -120,7 +119,7 @@ final class SlidingWindow {
                 earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
             }
         }
-        int markedCount = addEntries(targetEnd, writeRows, scratch);
+        int markedCount = addEntries(writeRows, scratch);
         for (int index = 0; index < markedCount; index++) {
             records.writeRow(scratch.markedAddresses[index], windowEnd, scratch.rowWriter);
         }
@@ -174,14 +173,9 @@ final class SlidingWindow {
     }
 
     /** Returns the number of addresses that it marked and stored in {@link WindowScratch#markedAddresses}. */
-    private int addEntries(long prefetchTime, boolean mark, WindowScratch scratch) {
+    private int addEntries(boolean mark, WindowScratch scratch) {
         int markedCount = 0;
         for (; addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
-            if (prefetchedAddCount == 0) {
-                prefetchedAddCount = addCursor.peekAddresses(prefetchTime, scratch.batch.prefetchAddresses);
-                records.prefetchRecords(scratch.batch.prefetchAddresses, prefetchedAddCount);
-            }
-            prefetchedAddCount--;
             int address = addCursor.getAddress();
             if (Increments.isLate(addCursor.getIncrement())) {
                 addLateEntry();
