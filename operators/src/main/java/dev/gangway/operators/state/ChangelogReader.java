@@ -11,6 +11,7 @@ public final class ChangelogReader extends StateEntry {
     private final CRC32C crc = new CRC32C();
     private byte[] array = NO_BYTES;
     private long baseTime;
+    private long timestamp;
     private int nextOffset;
     private int limit;
 
@@ -37,9 +38,20 @@ public final class ChangelogReader extends StateEntry {
             throw new IllegalStateException("a changelog batch is repeated or out of order: baseTime=" + baseTime
                     + " is below minTime=" + minTime);
         }
+        timestamp = Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.MAX_TIMESTAMP_OFFSET));
         array = batch;
         nextOffset = valueOffset + ChangelogWriter.HEADER_BYTES;
         limit = valueOffset + records.getValueLength();
+    }
+
+    /** The time of the batch's first entry. */
+    public long getBaseTime() {
+        return baseTime;
+    }
+
+    /** The time of the batch's last entry plus 1. */
+    public long getTimestamp() {
+        return timestamp;
     }
 
     /** Returns false after the last entry. */

@@ -13,11 +13,15 @@ import dev.gangway.protocol.job.Watermarks;
  * row is due, so its work follows events and rows, not slides.
  */
 public final class WindowKeyGroup implements KeyGroupState {
+    /** Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of {@link #emit}. */
+    private static final int MAX_DIRECT_BYTES = 16 << 10;
+
     private final int keyGroup;
     private final long largestSizeMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
     private final CountRowEncoder rowEncoder;
+    private final PendingBatches pendingBatches = new PendingBatches();
     private final WindowLog log = new WindowLog();
     private final WindowLog.Cursor releaseCursor = log.createCursor();
     private final CountRecords records;
@@ -35,6 +39,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     /** {@link #emit} has nothing to do for the entries below this position until their slide ends. */
     private long settledPosition;
 
+    private long appendedCount;
     private long rowCount;
 
     /** {@code historyStart} is the lowest window start for which the stage receives all events. */
@@ -58,19 +63,17 @@ public final class WindowKeyGroup implements KeyGroupState {
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
     }
 
-    /** Finds the record of each entry's key, and enqueues the entries; {@link #emit} counts them. */
+    /** Only enqueues the entries; {@link #emit} counts them. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
         WindowScratch scratch = WindowScratch.getCurrent();
-        EntryBatch entries = scratch.batch;
-        scratch.entry.wrapBatch(batch, offset, length, Math.max(log.getLastTime() + 1, slidingWindow.getWindowEnd()));
-        while (entries.readEntries(scratch.entry, batch)) {
-            keys.acquireRecords(entries);
-            for (int index = 0; index < entries.entryCount; index++) {
-                log.appendEntry(entries.times[index], entries.increments[index], entries.addresses[index]);
-            }
+        long endTime = Math.max(log.getLastTime() + 1, pendingBatches.getEndTime());
+        scratch.entry.wrapBatch(batch, offset, length, Math.max(endTime, slidingWindow.getWindowEnd()));
+        if (pendingBatches.isEmpty() && getPendingBytes() <= MAX_DIRECT_BYTES) {
+            appendEntries(batch, scratch);
+        } else {
+            pendingBatches.addBatch(batch, offset, length, scratch.entry);
         }
-        slidingWindow.resumeCursors();
     }
 
     /** Declares that the rows with {@code window_end <= emittedThrough} exist already, and must not be written. */
@@ -85,10 +88,26 @@ public final class WindowKeyGroup implements KeyGroupState {
      * @return true if all rows with {@code window_end <= watermark} are written
      */
     public boolean emit(long watermark, int maxWork, BatchSink rows) {
+        long workLimit = countWork() + maxWork;
+        for (int batchCount = 0; pendingBatches.getFirstTime() < watermark; batchCount++) {
+            if (!emitThrough(pendingBatches.getFirstTime(), workLimit, rows)
+                    || (batchCount > 0 && countWork() >= workLimit)) {
+                return false;
+            }
+            WindowScratch scratch = WindowScratch.getCurrent();
+            byte[] batch = pendingBatches.removeFirst();
+            scratch.entry.wrapBatch(batch, 0, batch.length, slidingWindow.getWindowEnd());
+            appendEntries(batch, scratch);
+        }
+        return emitThrough(watermark, workLimit, rows);
+    }
+
+    /** Requires that the log has all entries below {@code watermark}. */
+    private boolean emitThrough(long watermark, long workLimit, BatchSink rows) {
         long targetEnd = slide.findStart(watermark);
         long suppressedThrough = Math.max(emittedThrough, incompleteThrough);
         if (findNextWindowEnd(suppressedThrough) <= targetEnd
-                && !advanceWindow(targetEnd, suppressedThrough, maxWork, rows)) {
+                && !advanceWindow(targetEnd, suppressedThrough, workLimit, rows)) {
             emittedThrough = Math.max(emittedThrough, slidingWindow.getWindowEnd());
             return false;
         }
@@ -117,6 +136,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     @Override
     public void undo(long watermark) {
         rewind(Math.min(emittedThrough, watermark));
+        pendingBatches.truncateFrom(watermark);
         releaseCursor.seekTime(watermark);
         releaseRecords(log.getTailPosition());
         log.truncateFrom(watermark);
@@ -143,7 +163,7 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** The size of the applied entries for which {@link #emit} has work. */
     public long getPendingBytes() {
-        return log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
+        return pendingBatches.getByteCount() + log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
     }
 
     /** The number of rows that this object has written, undone ones included. */
@@ -158,10 +178,27 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     @Override
     public long getMemoryBytes() {
-        return log.getMemoryBytes() + records.getMemoryBytes() + keys.getMemoryBytes() + slidingWindow.getMemoryBytes();
+        return pendingBatches.getByteCount() + log.getMemoryBytes() + records.getMemoryBytes() + keys.getMemoryBytes() + slidingWindow.getMemoryBytes();
     }
 
-    /** Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, a page boundary. */
+    private long countWork() {
+        return appendedCount + slidingWindow.getWork() + rowCount;
+    }
+
+    /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the log. */
+    private void appendEntries(byte[] batch, WindowScratch scratch) {
+        EntryBatch entries = scratch.batch;
+        while (entries.readEntries(scratch.entry, batch)) {
+            keys.acquireRecords(entries);
+            for (int index = 0; index < entries.entryCount; index++) {
+                log.appendEntry(entries.times[index], entries.increments[index], entries.addresses[index]);
+            }
+            appendedCount += entries.entryCount;
+        }
+        slidingWindow.resumeCursors();
+    }
+
+    /** Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page. */
     private void releaseRecords(long endPosition) {
         EntryBatch entries = WindowScratch.getCurrent().batch;
         while (releaseCursor.getPosition() < endPosition) {
@@ -172,11 +209,10 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /** Returns whether no work is left up to {@code targetEnd}. It always advances by at least one window end. */
-    private boolean advanceWindow(long targetEnd, long suppressedThrough, int maxWork, BatchSink rows) {
+    private boolean advanceWindow(long targetEnd, long suppressedThrough, long workLimit, BatchSink rows) {
         WindowScratch scratch = WindowScratch.getCurrent();
         CountRowWriter rowWriter = scratch.rowWriter;
         rowWriter.start(rowEncoder, rows, keyGroup);
-        long workLimit = slidingWindow.getWork() + maxWork;
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {
             boolean hasRows = windowEnd > suppressedThrough;
@@ -185,7 +221,7 @@ public final class WindowKeyGroup implements KeyGroupState {
                 slidingWindow.writeAllRows(rowWriter);
             }
             windowEnd = findNextWindowEnd(suppressedThrough);
-        } while (windowEnd <= targetEnd && slidingWindow.getWork() + rowWriter.getRowCount() < workLimit);
+        } while (windowEnd <= targetEnd && countWork() + rowWriter.getRowCount() < workLimit);
         rowWriter.finish();
         rowCount += rowWriter.getRowCount();
         return windowEnd > targetEnd;

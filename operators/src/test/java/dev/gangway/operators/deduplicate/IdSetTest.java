@@ -49,6 +49,22 @@ class IdSetTest {
         assertThat(ids.getTotalMemoryBytes()).isLessThan(10_000);
     }
 
+    @Test
+    void restoredIdsAreFoundInEverySegment() {
+        int idCount = 100_000;
+        IdSet ids = new IdSet(idCount);
+        for (int time = 0; time < idCount; time++) {
+            batch.reset(id.setLong(time).getBytes());
+            batch.addId(time, 0);
+            ids.restoreIds(batch);
+        }
+        int duplicateCount = 0;
+        for (int value = 0; value < 2 * idCount; value++) {
+            duplicateCount += addId(ids, id.setLong(value), idCount) < 0 ? 1 : 0;
+        }
+        assertThat(duplicateCount).isEqualTo(idCount);
+    }
+
     private long addId(IdSet ids, Key key, long time) {
         batch.reset(key.getBytes());
         batch.addId(time, 0);

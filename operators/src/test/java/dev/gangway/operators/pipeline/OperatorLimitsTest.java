@@ -114,6 +114,35 @@ class OperatorLimitsTest {
     }
 
     @Test
+    void backlogOfBatchesIsUndoneAndEmittedInSlices() {
+        Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 50L, 3000L)));
+        WindowStage stage = pipeline.windowStages.get(0);
+        List<Event> events = new ArrayList<>();
+        for (int index = 0; index < 12_000; index++) {
+            Event event = Event.createOnTime(generateId(), "key" + random.nextInt(500), START_TIME + index);
+            events.add(event);
+            pipeline.sendEvent(event);
+            if (index % 100 == 99) {
+                pipeline.advanceInputs(event.effectiveTime() + 1);
+            }
+            if (index == 9999) {
+                pipeline.commitEpoch();
+            }
+        }
+        long watermark = pipeline.restartAttempt(new Random(1) {
+            @Override
+            public int nextInt(int bound) {
+                return 1; // Selects an undo, not a restore.
+            }
+        });
+        for (long rowCount = 0; !stage.emitRows(0, watermark, 300); rowCount = stage.groups[0].getRowCount()) {
+            assertThat(stage.groups[0].getRowCount() - rowCount).isBetween(1L, 300L);
+        }
+        pipeline.completeEpoch(Watermarks.MAX);
+        pipeline.assertResults(events.subList(0, 10_000));
+    }
+
+    @Test
     void retentionOfAYearIsExactToTheMillisecond() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, YEAR_MS, Jobs.createWindow(1, ON_EVENT, 1, 2 * YEAR_MS)));
         List<Event> events = new ArrayList<>();
