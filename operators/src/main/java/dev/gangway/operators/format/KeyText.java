@@ -41,7 +41,8 @@ final class KeyText {
     }
 
     static boolean isMinimumLong(byte[] text, int offset, int length) {
-        return length == MINIMUM_LONG.length && Arrays.equals(text, offset, offset + length, MINIMUM_LONG, 0, MINIMUM_LONG.length);
+        return length == MINIMUM_LONG.length
+                && Arrays.equals(text, offset, offset + length, MINIMUM_LONG, 0, MINIMUM_LONG.length);
     }
 
     /** Returns whether the 36 bytes are a lowercase UUID, and if so stores it in {@code target}. */
@@ -65,7 +66,8 @@ final class KeyText {
 
     /** The 4 characters before and the 4 after the hyphen at {@code offset + 4}. */
     private static long joinDigitGroups(byte[] text, int offset) {
-        return Integer.toUnsignedLong(Bytes.getInt(text, offset)) | (long) Bytes.getInt(text, offset + 5) << Integer.SIZE;
+        return Integer.toUnsignedLong(Bytes.getInt(text, offset))
+                | (long) Bytes.getInt(text, offset + 5) << Integer.SIZE;
     }
 
     static void writeUuid(byte[] source, int offset, ByteWriter output) {

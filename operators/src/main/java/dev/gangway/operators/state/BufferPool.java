@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class BufferPool {
     private static final int MAX_BYTES_PER_LENGTH = 1 << 21;
-    private static final int MAX_BUFFER_BYTES = 1 << 30;
+    static final int MAX_BUFFER_BYTES = 1 << 30;
     private static final ThreadLocal<BufferPool> CURRENT = ThreadLocal.withInitial(BufferPool::new);
 
     /** Indexed by the binary logarithm of the length. */

@@ -323,7 +323,8 @@ public abstract class SegmentedHashTable {
 
     /** Varies with {@code hash}, since segments that fill at the same rate would all be rebuilt in the same epochs. */
     private static long chooseInsertLimit(long segmentSlotCount, int hash) {
-        double fraction = Integer.toUnsignedLong((hash ^ (hash >>> Short.SIZE)) * JITTER_MULTIPLIER) / (double) (1L << Integer.SIZE);
+        double fraction = Integer.toUnsignedLong((hash ^ (hash >>> Short.SIZE)) * JITTER_MULTIPLIER)
+                / (double) (1L << Integer.SIZE);
         return (long) (segmentSlotCount * (MIN_FULL_LOAD + fraction * (MAX_FULL_LOAD - MIN_FULL_LOAD)));
     }
 

@@ -8,4 +8,8 @@ public final class StateLimitException extends RuntimeException {
     public StateLimitException(String reason) {
         super(reason);
     }
+
+    public String getReason() {
+        return String.valueOf(getMessage());
+    }
 }

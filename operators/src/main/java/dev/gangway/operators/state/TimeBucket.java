@@ -67,10 +67,7 @@ final class TimeBucket {
         int recordOffset = length + RECORD_HEADER_BYTES;
         int newLength = recordOffset + recordLength;
         if (newLength > array.length) {
-            byte[] larger = BufferPool.acquireBuffer(newLength);
-            System.arraycopy(array, 0, larger, 0, length);
-            BufferPool.recycleBuffer(array);
-            array = larger;
+            growArray(newLength);
         }
         int timeIndex = (int) (effectiveTime - startTime);
         Bytes.putInt(array, length, Bytes.getInt(array, timeIndex * Integer.BYTES));
@@ -97,6 +94,18 @@ final class TimeBucket {
             }
         }
         released.reverseOrder();
+    }
+
+    private void growArray(int minBytes) {
+        if (minBytes > BufferPool.MAX_BUFFER_BYTES) {
+            throw new StateLimitException("one key group holds more than " + BufferPool.MAX_BUFFER_BYTES
+                    + " bytes of events within " + WIDTH_MS + " ms of event time. Submit the job with a higher"
+                    + " max_parallelism, or use finer event times");
+        }
+        byte[] larger = BufferPool.acquireBuffer(minBytes);
+        System.arraycopy(array, 0, larger, 0, length);
+        BufferPool.recycleBuffer(array);
+        array = larger;
     }
 
     /** Sequential loads overlap their cache misses; the dependent loads of a list traversal do not. */

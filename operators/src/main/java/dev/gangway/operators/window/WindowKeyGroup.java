@@ -163,7 +163,8 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** The size of the applied entries for which {@link #emit} has work. */
     public long getPendingBytes() {
-        return pendingBatches.getByteCount() + log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
+        return pendingBatches.getByteCount()
+                + log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
     }
 
     /** The number of rows that this object has written, undone ones included. */
@@ -178,7 +179,11 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     @Override
     public long getMemoryBytes() {
-        return pendingBatches.getByteCount() + log.getMemoryBytes() + records.getMemoryBytes() + keys.getMemoryBytes() + slidingWindow.getMemoryBytes();
+        return pendingBatches.getByteCount()
+                + log.getMemoryBytes()
+                + records.getMemoryBytes()
+                + keys.getMemoryBytes()
+                + slidingWindow.getMemoryBytes();
     }
 
     private long countWork() {

@@ -1,10 +1,12 @@
 package dev.gangway.worker.log;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,6 +22,9 @@ import java.util.stream.IntStream;
  */
 public final class EpochAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    /** Half of a frame. Only a changelog batch can be larger, since it cannot be split within one millisecond. */
+    static final int MAX_BATCH_BYTES = Network.MAX_FRAME_BYTES / 2;
 
     private final LogClient log;
     private final long attempt;
@@ -94,6 +99,11 @@ public final class EpochAppender {
         }
 
         void addBatch(long epoch, int topicId, int partition, byte[] batch, int offset, int length) {
+            if (length > MAX_BATCH_BYTES) {
+                throw new StateLimitException("the events of keyGroup=" + partition + " with one event time need a"
+                        + " changelog batch of " + length + " bytes; the limit is " + MAX_BATCH_BYTES
+                        + ". Submit the job with a higher max_parallelism, or use finer event times");
+            }
             OpenRequest request = requestsByEpoch.get(epoch);
             if (request == null) {
                 ByteBuf payload =

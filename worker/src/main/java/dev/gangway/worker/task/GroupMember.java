@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
@@ -183,6 +184,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
 
     @Override
     public void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+        try {
+            holdRecord(stageId, keyGroup, record, offset, length);
+        } catch (StateLimitException error) {
+            failPermanently(error.getReason());
+        }
+    }
+
+    private void holdRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         switch (stageId) {
             case JobSpec.DEDUPLICATE_STAGE_ID -> deduplicate.acceptEvent(keyGroup, record, offset, length);
             case RecordRouter.EXCEPTIONS_STAGE_ID -> deduplicate.acceptException(keyGroup, record, offset, length);
@@ -278,8 +287,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         source.poll();
         long startNs = services.loop().getNanoTime();
         long elapsedNs = 0;
-        while (elapsedNs < POLL_BUDGET_NS && runSlice()) {
-            elapsedNs = services.loop().getNanoTime() - startNs;
+        try {
+            while (elapsedNs < POLL_BUDGET_NS && runSlice()) {
+                elapsedNs = services.loop().getNanoTime() - startNs;
+            }
+        } catch (StateLimitException error) {
+            failPermanently(error.getReason());
         }
         meter.addBusyTime(elapsedNs);
         if (elapsedNs >= POLL_BUDGET_NS) {

@@ -1,0 +1,30 @@
+package dev.gangway.worker.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.state.StateLimitException;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.simulatedruntime.Simulator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchLimitTest {
+    @Test
+    void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
+        LogClient log = new LogClient(new Simulator(1).addHost("worker").start().createEnvironment());
+        TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.DISK_SHARE);
+        log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
+        EpochAppender appender = new EpochAppender(log, 1, 0, 1 << 20, () -> {}, reason -> {});
+        BatchSink changelog = appender.createSink(topic.id(), () -> 1);
+        byte[] batch = new byte[EpochAppender.MAX_BATCH_BYTES + 1];
+
+        assertThatThrownBy(() -> changelog.write(3, batch, 0, batch.length))
+                .isInstanceOf(StateLimitException.class)
+                .hasMessageContainingAll("keyGroup=3", batch.length + " bytes", "max_parallelism");
+        assertThat(appender.isWritable()).isTrue();
+    }
+}
