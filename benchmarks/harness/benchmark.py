@@ -14,22 +14,24 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Optional
 
-from .cluster import Cluster
+from .engines import create_cluster
 from .faults import FaultInjector
 from .job_file import find_fields, write_job_file
 from .options import REPOSITORY, parse_options
-from .summary import format_summary
+from .summary import compute_delivered_rate, format_summary
 from .tools import Tools
 from .usage import compute_usage, measure_directory_bytes, take_snapshot
 
 # A preallocated heap keeps page faults and heap growth out of the schedule and the timestamps.
-LOAD_JAVA_OPTIONS = "-Xms2g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
+LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch"
+LOAD_HEAP_MIB_PER_PRODUCER = 512
 LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
 STATUS_LEAD_S = 2
 RECOUNT_NICENESS = 5
 EVENTS_PER_RECOUNT_THREAD = 125_000
 EVENTS_PER_PRODUCER = 400_000
+RAMP_FACTOR = 0.25
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
 
 
@@ -40,20 +42,22 @@ class Benchmark:
         self.report_directory = directory / "reports"
         self.report_directory.mkdir()
         self.faults_file = self.report_directory / "faults.txt"
-        self.cluster = Cluster(options.checkout / "bin/gangway", directory / "cluster", options.engine_cores)
+        self.cluster = create_cluster(options, directory / "cluster")
         self.job_file = write_job_file(options, self.report_directory)
         job_text = self.job_file.read_text(encoding="utf-8")
         self.job_name = find_fields(job_text, "name")[0]
         self.input_topic = find_fields(job_text, "topic")[0]
-        self.output_topics = find_fields(job_text, "output")
 
     def run_benchmark(self) -> dict[str, Any]:
         options = self.options
         if options.output:
             self.cleanup.callback(self.copy_reports)
-        self.start_job()
+        print(f"starting a cluster in {self.cluster.directory}", file=sys.stderr)
+        self.cleanup.callback(self.cluster.stop_cluster)
+        self.cluster.start_log(options, self.input_topic)
+        self.cluster.start_job(options, self.job_file)
         status = self.cluster.fetch_status()
-        tools = Tools(REPOSITORY / "bin/gangway", self.report_directory, status["bootstrap_servers"], options.tool_cores)
+        tools = Tools(REPOSITORY / "bin/gangway", self.report_directory, self.cluster.create_client_arguments(), options.tool_cores)
         self.cleanup.callback(tools.stop_tools)
         load_start_s = self.start_tools(tools)
 
@@ -77,6 +81,7 @@ class Benchmark:
         summary = {
             "arguments": sys.argv[1:],
             "rate": options.rate,
+            "delivered_rate": compute_delivered_rate(latency, load_start_s + options.warm_up, load_start_s + options.seconds),
             "seconds": options.seconds,
             "workers": options.workers,
             "verdict": recount["verdict"],
@@ -90,33 +95,24 @@ class Benchmark:
         (self.report_directory / "summary.json").write_text(json.dumps(summary, indent=1))
         return summary
 
-    def start_job(self) -> None:
-        options, cluster = self.options, self.cluster
-        print(f"starting a cluster in {cluster.directory}", file=sys.stderr)
-        self.cleanup.callback(self.stop_cluster)
-        cluster.run_command(
-            "cluster", "start", "--workers", options.workers, "--slots", options.slots, "--log-nodes", options.log_nodes,
-            "--coordinators", options.coordinators, "--base-port", options.base_port, *options.cluster_options,
-        )
-        cluster.run_command("topic", "create", self.input_topic, "--partitions", options.partitions)
-        cluster.run_command("job", "submit", self.job_file)
-        if options.topic_retention:
-            for topic in [self.input_topic, *self.output_topics]:
-                cluster.run_command("topic", "alter", topic, "--retention", options.topic_retention)
-
     def start_tools(self, tools: Tools) -> float:
         """Returns the time of the load's first event, in epoch seconds."""
         options = self.options
         ready_file = self.report_directory / "latency.ready"
         arguments = ["--warm-up", f"{options.warm_up}s", "--faults-file", self.faults_file, "--ready-file", ready_file]
+        arguments += ["--drain", f"{options.drain}s"] if options.drain else []
         tools.start_tool("latency", self.create_verify_arguments(tools, "latency") + arguments, LATENCY_JAVA_OPTIONS)
         if options.recount == "live":
             self.start_recount(tools)
         tools.wait_until(ready_file.exists)
+        producer_count = max(options.rate // EVENTS_PER_PRODUCER, 4)
+        heap_mib = producer_count * LOAD_HEAP_MIB_PER_PRODUCER
         arguments = ["load", "--topic", self.input_topic, "--rate", options.rate, "--duration", f"{options.seconds}s"]
-        arguments += ["--format", options.format, "--producers", max(options.rate // EVENTS_PER_PRODUCER, 4)]
+        arguments += ["--format", options.format, "--producers", producer_count]
         arguments += ["--string-ids"] * options.string_ids + ["--string-cards"] * options.string_cards
-        tools.start_tool("load", arguments + options.load_options, LOAD_JAVA_OPTIONS)
+        if options.ramp:
+            arguments += ["--burst-factor", RAMP_FACTOR, "--burst-start", "0s", "--burst-duration", f"{options.ramp}s"]
+        tools.start_tool("load", arguments + options.load_options, LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4))
         match = tools.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", tools.get_output_path("load").read_text()))
         return int(match[1]) / 1000
 
@@ -145,10 +141,6 @@ class Benchmark:
         metrics = self.cluster.fetch_job_status(self.job_name)["metrics"]
         tools.wait_until(lambda: time.time() >= load_start_s + end_s)
         return {**compute_usage(first, take_snapshot(roles_by_pid), options.rate), "job_metrics": metrics}
-
-    def stop_cluster(self) -> None:
-        if self.cluster.directory.exists():
-            self.cluster.run_command("cluster", "stop")
 
     def copy_reports(self) -> None:
         shutil.copytree(self.report_directory, self.options.output, dirs_exist_ok=True)

@@ -1,10 +1,13 @@
 """A local cluster, driven through bin/gangway."""
 
+import argparse
 import json
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Optional
+
+from .job_file import find_fields
 
 COMMAND_TIMEOUT_S = 600
 
@@ -26,6 +29,27 @@ class Cluster:
         if result.returncode != 0:
             raise RuntimeError(f"'{' '.join(command)}' exited with {result.returncode}: {result.stderr.strip()}")
         return result.stdout
+
+    def start_log(self, options: argparse.Namespace, topic: str) -> None:
+        self.run_command(
+            "cluster", "start", "--workers", options.workers, "--slots", options.slots, "--log-nodes", options.log_nodes,
+            "--coordinators", options.coordinators, "--base-port", options.base_port, *options.cluster_options,
+        )
+        self.run_command("topic", "create", topic, "--partitions", options.partitions)
+
+    def start_job(self, options: argparse.Namespace, job_file: Path) -> None:
+        self.run_command("job", "submit", job_file)
+        if options.topic_retention:
+            job_text = job_file.read_text(encoding="utf-8")
+            for topic in find_fields(job_text, "topic") + find_fields(job_text, "output"):
+                self.run_command("topic", "alter", topic, "--retention", options.topic_retention)
+
+    def create_client_arguments(self) -> list[Any]:
+        return ["--dir", self.directory]
+
+    def stop_cluster(self) -> None:
+        if self.directory.exists():
+            self.run_command("cluster", "stop")
 
     def fetch_status(self) -> dict[str, Any]:
         return json.loads(self.run_command("cluster", "status", "--json"))

@@ -5,10 +5,21 @@ import math
 import shlex
 from pathlib import Path
 
+from .engines import ENGINES, GANGWAY
 from .faults import FAULT_SYNTAX, parse_fault
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 STAGE_COUNT = 4
+PEER_DRAIN_S = 8
+
+
+def configure_peer(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
+    if options.format != "avro" or options.string_ids or options.string_cards or options.retention:
+        parser.error(f"--engine={options.engine} runs only the unchanged example job")
+    if any((fault.action, fault.target, fault.duration_s) != ("kill", "worker", None) for fault in options.fault):
+        parser.error(f"--engine={options.engine} supports only --fault=kill:worker@SECOND")
+    options.recount = "none"
+    options.drain = options.drain or PEER_DRAIN_S
 
 
 def parse_options() -> argparse.Namespace:
@@ -22,6 +33,8 @@ def parse_options() -> argparse.Namespace:
     load.add_argument("--rate", type=int, default=500_000, help="events per second")
     load.add_argument("--seconds", type=int, default=90, help="duration of the load")
     load.add_argument("--warm-up", type=int, default=10, help="first seconds, excluded from latency and CPU")
+    load.add_argument("--ramp", type=int, default=0, help="first seconds, in which the rate is a quarter of --rate")
+    load.add_argument("--drain", type=int, help="ends the latency measurement this many seconds after the load")
     load.add_argument("--partitions", type=int, default=150, help="partitions of the input topic")
     load.add_argument("--format", choices=["avro", "json"], default="avro", help="format of the events")
     load.add_argument("--string-ids", action="store_true", help="event ids are 36-character strings")
@@ -36,6 +49,8 @@ def parse_options() -> argparse.Namespace:
     job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
 
     cluster = parser.add_argument_group("cluster")
+    cluster.add_argument("--engine", choices=ENGINES, default=GANGWAY, help="a peer runs on Apache Kafka, with no recount")
+    cluster.add_argument("--peer-interval-ms", type=int, help="replaces a peer's checkpoint or commit interval")
     cluster.add_argument("--workers", type=int, default=8, help="worker processes")
     cluster.add_argument("--slots", type=int, help="slots per worker; by default enough to lose one worker")
     cluster.add_argument("--log-nodes", type=int, default=3, help="log node processes")
@@ -62,6 +77,10 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     options.parallelism = options.parallelism or options.workers
     options.slots = options.slots or math.ceil(STAGE_COUNT * options.parallelism / max(options.workers - 1, 1))
+    if options.engine != GANGWAY:
+        configure_peer(parser, options)
+    if options.ramp > options.warm_up:
+        parser.error(f"--ramp={options.ramp} must not exceed --warm-up={options.warm_up}")
     if options.warm_up >= options.seconds:
         parser.error(f"--warm-up={options.warm_up} must be below --seconds={options.seconds}")
     if any(fault.start_s >= options.seconds for fault in options.fault):

@@ -1,10 +1,21 @@
 """Formats the result of a run. The verdict and the headline figures come last."""
 
+from itertools import accumulate
+from statistics import linear_regression
 from typing import Any
 
 GIB = 1 << 30
 LISTED_THREAD_POOL_COUNT = 10
 TIMELINE_INTERVAL_S = 5
+
+
+def compute_delivered_rate(latency: dict[str, Any], start_s: float, end_s: float) -> int:
+    """Unique rows per second. A regression over the cumulative count tolerates engines that commit in bursts."""
+    points = [point for point in latency["topics"][0]["series"] if start_s <= point["time_ms"] / 1000 < end_s - 1]
+    if len(points) < 2:
+        return 0
+    row_counts = accumulate(point["latency"]["row_count"] for point in points)
+    return round(linear_regression([point["time_ms"] / 1000 for point in points], list(row_counts)).slope)
 
 
 def format_summary(summary: dict[str, Any]) -> str:
@@ -33,7 +44,8 @@ def format_usage(summary: dict[str, Any]) -> list[str]:
         ]
         lines.append(
             f"host over {usage['seconds']:.0f} s: {usage['host_busy_cores']:.1f} busy cores, "
-            f"{usage['steal_cores']:.1f} steal; {usage['disk_written_bytes_per_second'] / 1e6:.0f} MB/s to disk, "
+            f"{usage['steal_cores']:.1f} steal, {usage['io_wait_cores']:.1f} I/O wait; "
+            f"{usage['disk_written_bytes_per_second'] / 1e6:.0f} MB/s to disk, "
             f"{summary['disk_bytes'] / GIB:.1f} GiB at the end"
         )
         lines.append("cores (busiest thread): " + ", ".join(
@@ -85,11 +97,12 @@ def format_result(summary: dict[str, Any]) -> str:
     fields = {
         "verdict": summary["verdict"],
         "rate": summary["rate"],
+        "delivered": summary["delivered_rate"],
         "p99_ms": max(topic["latency"]["p99_ms"] for topic in topics),
         "late_percent": f"{100 * summary['recount']['late_share']:.4f}" if summary["recount"] else "unknown",
         "stall_ms": max(topic["stall_ms"] for topic in topics),
         "catch_up_ms": max((fault["catch_up_ms"] for fault in faults), default=0),
-        "restarts": summary["job"]["attempt"] - 1,
+        "restarts": summary["job"]["restart_count"],
         "state": summary["job"]["state"],
     }
     if summary["usage"]:

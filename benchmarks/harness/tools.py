@@ -15,16 +15,16 @@ POLL_INTERVAL_S = 0.05
 class Tools:
     """Tool NAME writes its report to NAME.json and its stdout to NAME.txt. Its stderr is the run's progress."""
 
-    def __init__(self, launcher: Path, directory: Path, bootstrap_servers: str, cores: Optional[str]) -> None:
+    def __init__(self, launcher: Path, directory: Path, client_arguments: list[Any], cores: Optional[str]) -> None:
         self.launcher = launcher
         self.directory = directory
-        self.bootstrap_servers = bootstrap_servers
+        self.client_arguments = client_arguments
         self.cores = cores
         self.processes: dict[str, subprocess.Popen] = {}
 
     def start_tool(self, name: str, arguments: list[Any], java_options: str, niceness: int = 0) -> None:
         command = ["nice", "-n", niceness, self.launcher, *arguments]
-        command += ["--bootstrap-servers", self.bootstrap_servers, "--report", self.get_report_path(name)]
+        command += [*self.client_arguments, "--report", self.get_report_path(name)]
         with self.get_output_path(name).open("w") as output:
             self.processes[name] = subprocess.Popen(
                 pin_command(self.cores, command), stdout=output, env={**os.environ, "GANGWAY_JAVA_OPTIONS": java_options}

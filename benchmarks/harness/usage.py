@@ -30,14 +30,15 @@ class Snapshot:
     host_busy_s: float
     steal_s: float
     disk_written_bytes: int
+    io_wait_s: float
 
 
 def take_snapshot(roles_by_pid: dict[int, str]) -> Snapshot:
     processes = {pid: usage for pid, role in roles_by_pid.items() if (usage := read_process(pid, role))}
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, _, io_wait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     busy_s = (user + nice + system + irq + softirq) / TICKS_PER_SECOND
     written_kib = int(re.search(r"^pgpgout (\d+)", Path("/proc/vmstat").read_text(), re.MULTILINE)[1])
-    return Snapshot(time.time(), processes, busy_s, steal / TICKS_PER_SECOND, written_kib * 1024)
+    return Snapshot(time.time(), processes, busy_s, steal / TICKS_PER_SECOND, written_kib * 1024, io_wait / TICKS_PER_SECOND)
 
 
 def read_stat(directory: Path) -> tuple[str, float, int]:
@@ -90,6 +91,7 @@ def compute_usage(first: Snapshot, last: Snapshot, rate: int) -> dict[str, Any]:
         ],
         "disk_written_bytes_per_second": (last.disk_written_bytes - first.disk_written_bytes) / seconds,
         "host_busy_cores": (last.host_busy_s - first.host_busy_s) / seconds,
+        "io_wait_cores": (last.io_wait_s - first.io_wait_s) / seconds,
         "steal_cores": (last.steal_s - first.steal_s) / seconds,
     }
 

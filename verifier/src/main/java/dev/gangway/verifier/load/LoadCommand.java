@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
 public final class LoadCommand implements Callable<Integer> {
     private static final long START_DELAY_MS = 200;
     private static final long STOP_FILE_POLL_MS = 100;
-    private static final long PRODUCER_BUFFER_BYTES = 128L << 20;
+    /** A buffered record also holds about 200 bytes of heap, so a larger backlog waits in the schedule instead. */
+    private static final long PRODUCER_BUFFER_BYTES = 32L << 20;
     /** Two rounds, because new producers take branches that invalidate code compiled in the first round. */
     private static final int WARM_UP_ROUNDS = 2;
 

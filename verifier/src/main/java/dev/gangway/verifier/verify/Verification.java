@@ -35,6 +35,13 @@ final class Verification implements AutoCloseable {
         while (!options.hasInputEnded()) {
             VerifyOptions.sleepPollInterval();
         }
+        if (options.drainMs > 0) {
+            long deadlineMs = System.currentTimeMillis() + options.drainMs;
+            while (System.currentTimeMillis() < deadlineMs) {
+                VerifyOptions.sleepPollInterval();
+            }
+            return;
+        }
         CompletionDetector completion = new CompletionDetector(probe, job, options);
         while (!completion.isInputProcessed()) {
             VerifyOptions.sleepPollInterval();

@@ -38,6 +38,14 @@ final class VerifyOptions {
     long quietPeriodMs;
 
     @Option(
+            names = "--drain",
+            converter = Durations.class,
+            defaultValue = "0s",
+            paramLabel = "DURATION",
+            description = "Stops measuring latency this long after the input ends; 0s waits for the last row.")
+    long drainMs;
+
+    @Option(
             names = "--completion-timeout",
             converter = Durations.class,
             defaultValue = "60s",

@@ -1,0 +1,1 @@
+"""Apache Kafka, Flink and Kafka Streams on loopback, for comparisons."""
