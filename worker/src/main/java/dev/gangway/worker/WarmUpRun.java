@@ -63,7 +63,9 @@ final class WarmUpRun {
     private void handleReport(NodeMessage.AttemptReport report) {
         services.loop().schedule(EPOCH_INTERVAL_NS, () -> {
             if (report instanceof NodeMessage.EpochPrepared prepared && needsMoreEpochs(prepared.epoch())) {
-                member.closeEpoch(prepared.epoch() + 1, prepared.epoch());
+                // After a commit, a lagging key group would read its input back from a changelog that this run lacks.
+                long committedEpoch = prepared.emitPositions().isEmpty() ? prepared.epoch() : baseEpoch;
+                member.closeEpoch(prepared.epoch() + 1, committedEpoch);
             } else {
                 finish();
             }
@@ -74,7 +76,7 @@ final class WarmUpRun {
         MemberMetrics metrics = member.readMetrics(0);
         return epoch - baseEpoch < MAX_EPOCH_COUNT
                 && metrics.onTimeCount() < MAX_RECORD_COUNT
-                && state.getMemoryBytes() < services.memoryLimitBytes() / 8;
+                && state.getMemoryBytes() + member.getMemoryBytes() < services.memoryLimitBytes() / 8;
     }
 
     private static Deployment buildPrivateDeployment(Deployment running, Deployment.Member self) {
