@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptMetrics {
     private static final double NS_PER_MS = 1e6;
     private static final long RECENT_PERIOD_MS = 10_000;
+    private static final long HALF_SECOND_MS = 500;
 
     /** A member's last measurements, and their rates since the ones before. */
     private record Sample(
@@ -38,14 +39,15 @@ public final class AttemptMetrics {
     private final RecentSamples outputLatenciesMs = new RecentSamples();
     private final RecentSamples lastReporters = new RecentSamples();
     private final RecentMaximum recentCommitLatenciesMs;
+    private final RecentMaximum lastSecondCommitLatenciesMs;
     private long emittedWatermark = Watermarks.MIN;
-    private long lastCommitLatencyNs;
 
     AttemptMetrics(LeaderClock clock, Deployment deployment, EpochPacer pacer) {
         this.pacer = pacer;
         this.clock = clock;
         this.deployment = deployment;
         recentCommitLatenciesMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
+        lastSecondCommitLatenciesMs = new RecentMaximum(clock, HALF_SECOND_MS);
     }
 
     public JobMetrics summarize(Job job) {
@@ -108,8 +110,8 @@ public final class AttemptMetrics {
         return recentCommitLatenciesMs.getMaximum();
     }
 
-    long getLastCommitLatencyMs() {
-        return TimeUnit.NANOSECONDS.toMillis(lastCommitLatencyNs);
+    long getLastSecondMaxCommitLatencyMs() {
+        return lastSecondCommitLatenciesMs.getMaximum();
     }
 
     void recordMetrics(int memberIndex, MemberMetrics metrics) {
@@ -149,10 +151,11 @@ public final class AttemptMetrics {
     void recordCommit(Job job) {
         Map<Long, Long> committed = closeTimesNs.headMap(job.committed().epoch(), true);
         for (long closeTimeNs : committed.values()) {
-            lastCommitLatencyNs = clock.getNanoTime() - closeTimeNs;
-            commitLatenciesNs.add(lastCommitLatencyNs);
-            pacer.recordCommit(lastCommitLatencyNs);
-            recentCommitLatenciesMs.addValue(getLastCommitLatencyMs());
+            long latencyNs = clock.getNanoTime() - closeTimeNs;
+            commitLatenciesNs.add(latencyNs);
+            pacer.recordCommit(latencyNs);
+            recentCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
+            lastSecondCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
         }
         committed.clear();
         Map<Long, Long> reported = reportTimesNs.headMap(job.committed().epoch(), true);

@@ -10,11 +10,9 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +37,6 @@ final class StallMonitor {
     private static final int OUTLIER_FACTOR = 4;
     private static final long MAX_OUTLIER_TIMEOUT_MS = 20_000;
     private static final long SLOW_COMMIT_MS = 200;
-    private static final int SLOW_SAMPLE_COUNT = 40;
-    private static final double SLOW_SAMPLE_SHARE = 0.7;
-    private static final double IDLE_BUSY_RATIO = 0.3;
-    private static final double SATURATED_BUSY_RATIO = 0.8;
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -50,12 +44,11 @@ final class StallMonitor {
     private final ShardHealth health;
     private final AttemptDriver driver;
     private final Map<Integer, MemberProgress> progressByMember = new TreeMap<>();
+    private final SlowWorkerDetector slowWorkers;
     private final long firstEpoch;
     private long completeEpoch;
     private long lastProgressMs;
     private long logHealthySinceMs;
-    private Tally slowVotes = new Tally();
-    private int slowSampleCount;
 
     StallMonitor(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
         this.clock = clock;
@@ -63,6 +56,7 @@ final class StallMonitor {
         this.membership = membership;
         this.driver = driver;
         health = new ShardHealth(membership);
+        slowWorkers = new SlowWorkerDetector(driver);
         firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
         completeEpoch = driver.getCollector().getCompleteEpoch();
         lastProgressMs = clock.getTimeMs();
@@ -202,45 +196,17 @@ final class StallMonitor {
         return hung.countNodes() > 0 ? hung.findLeader() : awaited.findLeader();
     }
 
-    /**
-     * Excludes a worker that is the bottleneck for 10 s while commits are slow and most members are idle. The scheduler
-     * then moves its tasks in a planned move. Under general overload most members are busy, so nothing moves.
-     */
+    /** Excludes a worker that is the bottleneck for 10 s. The scheduler then moves its tasks in a planned move. */
     private void sampleSlowWorker(long nowMs) {
-        long latencyMs = Math.max(driver.getMetrics().getLastCommitLatencyMs(), nowMs - lastProgressMs);
+        long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
         boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
-        String suspect = slow ? findBottleneck() : null;
-        if (suspect != null) {
-            slowVotes.addVotes(suspect, 1);
-        }
-        if (++slowSampleCount < SLOW_SAMPLE_COUNT) {
-            return;
-        }
-        String workerId = slowVotes.findLeader();
+        String workerId = slowWorkers.addSample(slow, progressByMember.values());
         // If a worker is already excluded and another is slow, the work is more likely the cause than the workers.
         if (workerId != null
-                && slowVotes.getVotes(workerId) >= SLOW_SAMPLE_SHARE * SLOW_SAMPLE_COUNT
                 && membership.getWorkers().stream()
                         .noneMatch(node -> membership.getExclusions().isExcluded(node.getNodeId()))) {
             membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, "was slow for 10 s");
         }
-        slowVotes = new Tally();
-        slowSampleCount = 0;
-    }
-
-    private @Nullable String findBottleneck() {
-        List<Integer> members = IntStream.range(0, driver.getGroup().members().size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(driver.getMetrics()::getBusyRatio))
-                .toList();
-        if (driver.getWorkerIds().size() < 3
-                || driver.getMetrics().getBusyRatio(members.get(members.size() / 2)) > IDLE_BUSY_RATIO) {
-            return null;
-        }
-        int busiest = members.get(members.size() - 1);
-        return driver.getMetrics().getBusyRatio(busiest) >= SATURATED_BUSY_RATIO
-                ? getWorkerId(busiest)
-                : findBlockingWorker();
     }
 
     private AttemptFailure blameWorker(String workerId, String cause) {
