@@ -93,10 +93,11 @@ final class DataLoop {
                 .filter(keyGroup -> keyGroup.loopIndex() == loopIndex)
                 .map(keyGroup -> new KeyGroupId(keyGroup.stageId(), keyGroup.keyGroup()))
                 .toList();
+        boolean hasMembers = hostsByJobId.values().stream().anyMatch(host -> host.getMember() != null);
         if (!ids.isEmpty()) {
             warmUp(preload.deployment());
         }
-        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, () -> {
+        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, hasMembers, () -> {
             if (warmUpRun == null) {
                 caughtUpListener.run();
             } else {

@@ -51,7 +51,7 @@ final class JobHost {
     }
 
     /** Replaces the preload. {@code completionListener} runs when the copies of {@code ids} are up to date. */
-    void preload(Deployment deployment, List<KeyGroupId> ids, Runnable completionListener) {
+    void preload(Deployment deployment, List<KeyGroupId> ids, boolean sharesLoop, Runnable completionListener) {
         closePreload();
         preloadedIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
         Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);
@@ -61,7 +61,7 @@ final class JobHost {
         if (preloadedIds.isEmpty()) {
             completionListener.run();
         } else {
-            preload = new Preload(services, state, deployment, preloadedIds, completionListener);
+            preload = new Preload(services, state, deployment, preloadedIds, sharesLoop, completionListener);
         }
     }
 

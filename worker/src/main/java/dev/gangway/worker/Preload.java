@@ -17,6 +17,7 @@ final class Preload implements CopyFollower.Policy {
     private final Deployment deployment;
     private final Runnable completionListener;
     private final CopyFollower follower;
+    private final boolean sharesLoop;
     private int passCount;
 
     /** {@code ids} is not empty. {@code completionListener} runs once, when the move need not wait any longer. */
@@ -25,8 +26,10 @@ final class Preload implements CopyFollower.Policy {
             ReplicaStore store,
             Deployment deployment,
             List<KeyGroupId> ids,
+            boolean sharesLoop,
             Runnable completionListener) {
         this.store = store;
+        this.sharesLoop = sharesLoop;
         this.deployment = deployment;
         this.completionListener = completionListener;
         follower = new CopyFollower(services.loop(), services.log(), store, deployment, ids, this);
@@ -39,8 +42,8 @@ final class Preload implements CopyFollower.Policy {
     }
 
     @Override
-    public long computePauseNs(long workNs) {
-        return workNs;
+    public boolean sharesLoop() {
+        return sharesLoop;
     }
 
     @Override

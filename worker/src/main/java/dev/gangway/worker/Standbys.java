@@ -27,9 +27,6 @@ final class Standbys implements CopyFollower.Policy {
     /** New copies wait until the group has caught up after its restart. */
     private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** Loading takes at most a quarter of the loop's time. */
-    private static final int PAUSE_FACTOR = 3;
-
     private final LoopServices services;
     private final ReplicaStore store;
     private final GroupMember member;
@@ -76,8 +73,8 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
-    public long computePauseNs(long workNs) {
-        return PAUSE_FACTOR * workNs;
+    public boolean sharesLoop() {
+        return true;
     }
 
     @Override

@@ -205,7 +205,7 @@ final class StallMonitor {
         if (workerId != null
                 && membership.getWorkers().stream()
                         .noneMatch(node -> membership.getExclusions().isExcluded(node.getNodeId()))) {
-            membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, "was slow for 10 s");
+            membership.getExclusions().recordFault(workerId, Exclusions.Fault.SLOW, "was slow for 10 s");
         }
     }
 

@@ -18,8 +18,10 @@ public final class Exclusions {
         LOST(1),
         /** An error or a broken connection ended an attempt. Excludes on the second occurrence. */
         ERROR(2),
-        /** The node is alive and blocks or slows a job. Excludes at once. */
-        BLOCKING(3);
+        /** The node is alive and blocks a job. Excludes at once. */
+        BLOCKING(3),
+        /** The node slows a job. Excludes for longer, since each new trial slows the job until it is detected again. */
+        SLOW(5);
 
         private final int points;
 

@@ -15,10 +15,10 @@ import java.util.function.Consumer;
 
 /** Applies committed changelog batches to replicas, for a restore or a copy. */
 public final class ChangelogFetcher {
-    private static final int RESTORE_FETCH_BYTES = 1 << 20;
+    private static final int FETCH_BYTES = 1 << 20;
 
-    /** A copy shares its loop with running tasks, which wait while a response is applied. */
-    private static final int COPY_FETCH_BYTES = 128 << 10;
+    /** Running tasks wait while a response is applied to a copy on their loop. */
+    private static final int SHARED_LOOP_FETCH_BYTES = 128 << 10;
 
     private final EventLoop loop;
     private final LogClient log;
@@ -46,7 +46,7 @@ public final class ChangelogFetcher {
                 epoch,
                 replica.getAppliedThrough(),
                 maxTimestamp,
-                RESTORE_FETCH_BYTES,
+                FETCH_BYTES,
                 batches -> callback.accept(batches.applyTo(replica)));
     }
 
@@ -58,14 +58,14 @@ public final class ChangelogFetcher {
         restoreAfter(replica, replica.getAppliedThrough(), callback);
     }
 
-    /** Reads a few of the committed batches that a copy lacks. */
-    void fetchCopyBatches(KeyGroupReplica replica, Consumer<Batches> callback) {
+    /** Reads the next of the committed batches that a copy lacks. */
+    void fetchCopyBatches(KeyGroupReplica replica, boolean sharesLoop, Consumer<Batches> callback) {
         requestBatches(
                 replica.getId(),
                 deployment.base().epoch(),
                 replica.getAppliedThrough(),
                 Watermarks.MAX,
-                COPY_FETCH_BYTES,
+                sharesLoop ? SHARED_LOOP_FETCH_BYTES : FETCH_BYTES,
                 callback);
     }
 
@@ -76,18 +76,17 @@ public final class ChangelogFetcher {
 
     private void restoreAfter(KeyGroupReplica replica, long afterTimestamp, Consumer<Result> callback) {
         Deployment.CommittedEpoch base = deployment.base();
-        requestBatches(
-                replica.getId(), base.epoch(), afterTimestamp, base.watermark(), RESTORE_FETCH_BYTES, batches -> {
-                    if (batches.result() == Result.PARTIAL) {
-                        restoreAfter(replica, batches.getLastTimestamp(), callback);
-                    }
-                    // Tasks run in order, so the request is flushed first, and the responses are applied in order.
-                    loop.execute(() -> {
-                        if (!closed) {
-                            callback.accept(batches.applyTo(replica));
-                        }
-                    });
-                });
+        requestBatches(replica.getId(), base.epoch(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
+            if (batches.result() == Result.PARTIAL) {
+                restoreAfter(replica, batches.getLastTimestamp(), callback);
+            }
+            // Tasks run in order, so the request is flushed first, and the responses are applied in order.
+            loop.execute(() -> {
+                if (!closed) {
+                    callback.accept(batches.applyTo(replica));
+                }
+            });
+        });
     }
 
     private void requestBatches(

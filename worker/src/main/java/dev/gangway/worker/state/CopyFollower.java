@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads one
- * key group at a time, in small responses, and pauses after each, so that the loop's tasks keep their latency.
+ * key group at a time. On a loop with tasks it asks for small responses and pauses after each, so that they keep their latency.
  */
 public final class CopyFollower {
     /** Bounds what a copy lacks when it takes over. */
     private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Loading takes at most a third of the time of a loop with tasks. */
+    private static final int PAUSE_FACTOR = 2;
 
     private final EventLoop loop;
     private final ReplicaStore store;
@@ -29,8 +32,8 @@ public final class CopyFollower {
         @Nullable
         KeyGroupReplica openCopy(KeyGroupId id);
 
-        /** How long to pause after {@code workNs} spent on one response. */
-        long computePauseNs(long workNs);
+        /** Whether tasks run on the loop. */
+        boolean sharesLoop();
 
         /** Runs when each key group has reached the end of its changelog or was skipped. */
         void onPassEnd();
@@ -68,7 +71,7 @@ public final class CopyFollower {
             moveToNextKeyGroup();
             return;
         }
-        changelog.fetchCopyBatches(replica, batches -> {
+        changelog.fetchCopyBatches(replica, policy.sharesLoop(), batches -> {
             long startNs = loop.getNanoTime();
             ChangelogFetcher.Result result = batches.applyTo(replica);
             // The first batch may begin below the start position, so a copy must not advance before it.
@@ -76,7 +79,8 @@ public final class CopyFollower {
                 replica.followAppliedBatches();
             }
             if (result == ChangelogFetcher.Result.PARTIAL) {
-                timer = loop.schedule(policy.computePauseNs(loop.getNanoTime() - startNs), this::fetchBatches);
+                long workNs = loop.getNanoTime() - startNs;
+                timer = loop.schedule(policy.sharesLoop() ? PAUSE_FACTOR * workNs : 0, this::fetchBatches);
                 return;
             }
             if (result == ChangelogFetcher.Result.DELETED) {

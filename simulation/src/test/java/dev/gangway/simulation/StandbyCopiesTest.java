@@ -1,0 +1,90 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.StatusMonitor;
+import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.fault.OperatorActions;
+import dev.gangway.simulation.scenario.ClusterShape;
+import dev.gangway.simulation.scenario.Scenario;
+import dev.gangway.worker.task.Experiments;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StandbyCopiesTest {
+    private static final int WORKER_COUNT = 3;
+    private static final JobSpec JOB = new JobSpec(
+            "job",
+            WORKER_COUNT,
+            1,
+            4 * WORKER_COUNT,
+            new JobSpec.Source(
+                    Scenario.LIVE_TOPIC,
+                    JobSpec.Format.JSON,
+                    null,
+                    "event_time",
+                    50,
+                    400,
+                    2_000,
+                    45_000,
+                    JobSpec.Mode.LIVE,
+                    JobSpec.Source.EARLIEST),
+            new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
+            List.of(),
+            "job-exceptions");
+
+    @Test
+    void copiesDoubleTheStateUnlessMemoryIsShort() {
+        long ownedBytes = measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, false);
+        assertThat((double) measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, true) / ownedBytes)
+                .isBetween(1.5, 2.1);
+
+        long shortLimitBytes = ownedBytes / WORKER_COUNT * 3 / 2;
+        assertThat((double) measureStateBytes(shortLimitBytes, true) / ownedBytes)
+                .isBetween(0.9, 1.3);
+    }
+
+    /** Requires that the job never restarts. */
+    private static long measureStateBytes(long loopMemoryBytes, boolean standbyCopies) {
+        Simulator simulator = new Simulator(1);
+        ClusterShape shape = new ClusterShape(
+                1,
+                1,
+                WORKER_COUNT,
+                1,
+                JOB.countStages(),
+                loopMemoryBytes,
+                64 << 10,
+                0,
+                50,
+                5_000,
+                standbyCopies,
+                Experiments.NONE);
+        Scenario scenario = new Scenario(shape, List.of(JOB), WORKER_COUNT, 60_000, 1, 1_000, 0, false, false);
+        SimulatedCluster cluster = new SimulatedCluster(simulator, shape);
+        StatusMonitor monitor = new StatusMonitor(cluster, scenario, job -> {});
+        OperatorActions operator = new OperatorActions(cluster, scenario);
+        simulator.runFor(Duration.ofSeconds(3));
+        operator.createTopic(Scenario.LIVE_TOPIC, scenario.inputRetentionMs());
+        operator.submitJob(JOB);
+        simulator.runUntil(operator::isIdle, Duration.ofSeconds(10));
+        var settings = new ProducerSettings(1, Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, 1_000);
+        new ModelProducer(
+                cluster, new History(), settings, new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true));
+        simulator.runFor(Duration.ofSeconds(8));
+
+        JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
+        assertThat(job.state()).isEqualTo(JobState.RUNNING);
+        assertThat(job.restartCount()).isZero();
+        return job.metrics().stateBytes();
+    }
+}
