@@ -68,6 +68,10 @@ public final class LogClient {
         queuesByShardId.values().forEach(ShardQueue::followLeader);
     }
 
+    public boolean hasTopic(int topicId) {
+        return topicsById.containsKey(topicId);
+    }
+
     public TopicInfo getTopic(int topicId) {
         return Objects.requireNonNull(
                 topicsById.get(topicId), () -> "topicId=" + topicId + " is not in topologyVersion=" + topologyVersion);

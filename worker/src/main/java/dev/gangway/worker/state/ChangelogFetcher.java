@@ -97,6 +97,10 @@ public final class ChangelogFetcher {
             int maxBytes,
             Consumer<Batches> callback) {
         int topicId = deployment.findStage(id.stageId()).changelogTopicId();
+        if (!log.hasTopic(topicId)) {
+            // The job has ended or lost the stage. The topology says so just before the message that ends the attempt.
+            return;
+        }
         int shardId = log.getTopic(topicId).findShardId(id.keyGroup());
         log.submit(
                 this,

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KeyGroupReplicaTest {
-    private static final JobSpec JOB = new JobSpec(
+    static final JobSpec JOB = new JobSpec(
             "job",
             1,
             1,
