@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,8 +86,14 @@ final class ClusterSimulation {
 
     /** Throws an {@link AssertionError} if a check fails. */
     Summary runSimulation() {
+        return runSimulation(started -> {});
+    }
+
+    /** {@code preparation} runs between the start of the workload and the faults. */
+    Summary runSimulation(Consumer<SimulatedCluster> preparation) {
         ModelConsumers consumers = new ModelConsumers(cluster, history);
         startWorkload();
+        preparation.accept(cluster);
         int faultCount = injectFaults();
         awaitRecovery();
 

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,16 @@ public final class AdminSession {
         if (commands.size() == 1) {
             sendOldestCommand();
         }
+    }
+
+    /** Runs the simulation until {@code call} has succeeded. */
+    public <T> T awaitResult(BiFunction<AdminService, String, CompletableFuture<T>> call, Duration timeout) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        submitCommand(
+                "awaited call",
+                (service, requestId) -> call.apply(service, requestId).thenAccept(result::complete));
+        cluster.getSimulator().runUntil(result::isDone, timeout);
+        return result.join();
     }
 
     public boolean isIdle() {
@@ -76,7 +88,8 @@ public final class AdminSession {
     }
 
     private static boolean isRetriable(Throwable error) {
-        if (!(error instanceof AdminException refusal) || refusal.getError().kind() == AdminError.Kind.INVALID) {
+        if (!((error instanceof CompletionException ? error.getCause() : error) instanceof AdminException refusal)
+                || refusal.getError().kind() == AdminError.Kind.INVALID) {
             throw new AssertionError("a valid command failed with " + error, error);
         }
         return refusal.getError().kind() == AdminError.Kind.NOT_LEADER

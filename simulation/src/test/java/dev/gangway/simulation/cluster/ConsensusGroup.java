@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,13 @@ public final class ConsensusGroup {
     /** Elects a replica that is connected to a majority, possibly the current leader. */
     public void forceElection() {
         electLeader(List.copyOf(replicas.values()));
+    }
+
+    /** Commits a command that no leader has proposed. {@code factory} receives the committed commands. */
+    public void injectCommand(Function<List<byte[]>, byte[]> factory) {
+        proposals.clear();
+        committedCommands.add(factory.apply(committedCommands));
+        forceElection();
     }
 
     void transferLeadership(ConsensusReplica requester) {

@@ -123,6 +123,13 @@ final class DeduplicateTask {
         }
     }
 
+    /** The held exception rows. */
+    long getMemoryBytes() {
+        return Arrays.stream(keyGroups)
+                .mapToLong(keyGroup -> exceptions[keyGroup].getMemoryBytes())
+                .sum();
+    }
+
     boolean isRestoring() {
         return restoringCount > 0;
     }

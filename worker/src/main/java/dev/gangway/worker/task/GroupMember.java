@@ -102,7 +102,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         committedWatermark = deployment.base().watermark();
         stopwatch = new EpochStopwatch(services.loop());
         ledger = new EpochLedger(deployment, memberIndex, stopwatch);
-        source = new SourceTask(this, stopwatch, budget.computeEpochBytes());
+        source = new SourceTask(this, stopwatch, budget);
         deduplicate = new DeduplicateTask(this, changelog, replicas);
         windows = new WindowTask(this, changelog, replicas);
         meter = new MemberMeter(memberIndex, source, deduplicate, windows);
@@ -160,7 +160,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
 
     /** The memory of this attempt alone, without the replicas. */
     public long getMemoryBytes() {
-        return windows.getFeeds().stream().mapToLong(WindowFeed::getMemoryBytes).sum();
+        return deduplicate.getMemoryBytes()
+                + windows.getFeeds().stream()
+                        .mapToLong(WindowFeed::getMemoryBytes)
+                        .sum();
     }
 
     public MemberMetrics readMetrics(long stateBytes) {

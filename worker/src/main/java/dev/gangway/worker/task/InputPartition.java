@@ -10,6 +10,7 @@ final class InputPartition {
     private final int index;
     private final PartitionReader reader;
     private long lag;
+    private long stalledBytes;
 
     InputPartition(int index, PartitionReader reader) {
         this.index = index;
@@ -29,12 +30,21 @@ final class InputPartition {
         return lag;
     }
 
+    /** The held records whose effective time is a watermark that the last fetch did not advance. */
+    long getStalledBytes() {
+        return stalledBytes;
+    }
+
     boolean isFinished() {
         return reader.getWatermark() == Watermarks.MAX;
     }
 
     void read(LogResponse.InputPartition fetched, ByteBuf batches) {
+        long watermark = reader.getWatermark();
         reader.read(batches, fetched.events(), fetched.clockMs());
+        stalledBytes = reader.getWatermark() == watermark
+                ? reader.getBytesAfter(watermark) - reader.getBytesAfter(watermark + 1)
+                : 0;
         lag = isFinished() ? 0 : Math.max(0, fetched.endOffset() - reader.getNextOffset());
     }
 

@@ -14,6 +14,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.min(memoryLimitBytes / 256, MIB);
     }
 
+    /** The records of one partition with one effective time, which a single epoch must release. */
+    long computeStalledInputBytes() {
+        return Math.min(memoryLimitBytes / 4, 256 * MIB);
+    }
+
     long computeShuffleBytes() {
         return Math.min(memoryLimitBytes / 16, 64 * MIB);
     }

@@ -45,6 +45,7 @@ final class SourceTask {
     private final List<InputPartition> partitions = new ArrayList<>();
     private final List<ShardFetcher> fetchers = new ArrayList<>();
     private final SourcePacer pacer;
+    private final long maxStalledBytes;
     private EventLoop.@Nullable Timer fetchTimer;
     private long closedEpoch;
     private Barrier sentBarrier;
@@ -53,14 +54,15 @@ final class SourceTask {
     private long backpressureNs;
     private boolean backpressured;
 
-    SourceTask(TaskContext context, EpochStopwatch stopwatch, long epochBytes) {
+    SourceTask(TaskContext context, EpochStopwatch stopwatch, MemberBudget budget) {
         this.stopwatch = stopwatch;
         this.context = context;
         deployment = context.getDeployment();
         log = context.getServices().log();
         router = new EventRouter(deployment.spec(), context.createRouter(ROUND));
         operator = new SourceOperator(deployment.spec(), router);
-        pacer = new SourcePacer(partitions, epochBytes);
+        pacer = new SourcePacer(partitions, budget.computeEpochBytes());
+        maxStalledBytes = budget.computeStalledInputBytes();
         closedEpoch = deployment.base().epoch();
         jobWatermark = deployment.base().watermark();
         sentBarrier = new Barrier(closedEpoch, jobWatermark);
@@ -160,6 +162,15 @@ final class SourceTask {
             stopwatch.finishStep(sentBarrier.epoch(), EpochStep.FETCH);
             context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
         }
+    }
+
+    /** Only valid events advance a backfill's watermark, so a wrong schema would hold the whole partition. */
+    private void failForStalledWatermark(InputPartition partition) {
+        context.failPermanently(
+                "partition=" + partition.getIndex()
+                        + " has more malformed, future, expired or late records before offset="
+                        + partition.getReader().getNextOffset() + " than the memory limit permits (" + maxStalledBytes
+                        + " bytes) while its watermark does not advance; check source.format, source.schema, source.event_time and the key fields");
     }
 
     private boolean checkBackpressure() {
@@ -262,6 +273,12 @@ final class SourceTask {
                     return;
                 }
                 callback.onResponse(response, payload);
+                for (InputPartition partition : partitionsByIndex.values()) {
+                    if (partition.getStalledBytes() > maxStalledBytes) {
+                        failForStalledWatermark(partition);
+                        return;
+                    }
+                }
                 fetching = false;
                 awaitedByBarrier = false;
                 sendBarriers();
