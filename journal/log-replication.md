@@ -45,5 +45,6 @@ failing disks, old and empty disks, corruption, clock jumps and arbitrary leader
 
 The second is rarely hit at random, so `RecoveryTest.oldDiskDoesNotVote` builds the case directly.
 
-One failure was the test's: with two replicas it corrupted one disk, and wiped the other in a later round, which leaves no copy. It now damages the same
-node in every round of a two-node run. The failure did show that damage which nobody reads stays until it is the last copy, so replicas now scrub.
+One failure was the test's: with two replicas it corrupted one disk, and wiped the other in a later round, which leaves no copy. The first repair damaged
+the same node in every round of a two-node run, which also dropped a promised case: both disks lost in turn, with a recovery between. Now the
+damage stays on one node only after that node's disk was corrupted. The failure did show that damage which nobody reads stays until it is the last copy, so replicas now scrub.
