@@ -69,6 +69,11 @@ Fewer partitions avoid it.
 - The first version of F took a batch's oldest record as its age. A batch with one resent duplicate then looks delayed, and at
   1% duplicates most large batches have one, so their gaps would cost nothing. This was found by reasoning; the model
   then got duplicates, and the age now ignores records that are already late.
+- Ignoring late records hid the pauses of a producer that was not active yet: the part of its backlog that was on time looked
+  fresh, so each pause cost a second of credit. `tools/promise-check` found it on an overloaded host, where three producers with about
+  five gaps of over 50 ms a second each had 43% of their first 10 s late, although 72% of those records were sent in time. Records up to 200 ms
+  old now count towards the age, and a gap of up to 200 ms before a delayed batch earns credit. Ten steady and paused cases of the table were
+  run again, with the same results.
 - The outage rule first assumed that a producer keeps its id. One that is not idempotent is known by its connection, and
   returns to a new leader under another id, so each failover would have waited the full 45 s. A newly active connection now
   replaces the missing one that is least behind. If an unrelated producer starts at that moment, the missing one loses its protection.

@@ -9,8 +9,11 @@ public final class BatchSummary {
     int baseSequence;
     boolean allPartitions;
 
-    /** The oldest event time that was not late, or the append time. A copy of an old event says nothing about delay. */
-    long oldestOnTimeMs;
+    /**
+     * The oldest event time that was not late or at most {@link ProducerActivity#LONG_GAP_MS} old, or the append time.
+     * A copy of an old event says nothing about delay.
+     */
+    long oldestRecentTimeMs;
 
     /** The newest {@code min(event time, append time)}, or {@link Watermarks#MIN} without a valid record. */
     long newestTimeMs;
@@ -27,13 +30,13 @@ public final class BatchSummary {
         this.appendTimeMs = appendTimeMs;
         this.baseSequence = baseSequence;
         this.allPartitions = allPartitions;
-        oldestOnTimeMs = appendTimeMs;
+        oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
-        if (eventTimeMs >= watermark) {
-            oldestOnTimeMs = Math.min(oldestOnTimeMs, eventTimeMs);
+        if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerActivity.LONG_GAP_MS)) {
+            oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
     }

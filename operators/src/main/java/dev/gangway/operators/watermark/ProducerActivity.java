@@ -10,7 +10,8 @@ import dev.gangway.protocol.job.Watermarks;
  *
  * <p>A producer earns a millisecond of credit for each millisecond in which it appends regularly to all partitions,
  * and is active while it has enough. A longer gap costs credit only if the batch after it is fresh, which shows that
- * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for.
+ * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for, so
+ * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time.
  *
  * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
  * producer_timeout}, until it has caught up. A client also closes its connection when a request times out, so a close
@@ -18,7 +19,7 @@ import dev.gangway.protocol.job.Watermarks;
  */
 final class ProducerActivity {
     private static final long REGULAR_GAP_MS = 50;
-    private static final long LONG_GAP_MS = 200;
+    static final long LONG_GAP_MS = 200;
 
     /** One second, less the first and the last gap. */
     private static final long ACTIVE_CREDIT_MS = 1000 - 2 * REGULAR_GAP_MS;
@@ -162,17 +163,19 @@ final class ProducerActivity {
     }
 
     private void updateCredit(BatchSummary batch, long gapMs) {
-        if (gapMs <= REGULAR_GAP_MS) {
+        long delayMs = batch.appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
+        boolean needsHold = delayMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+        if (gapMs <= (needsHold ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             longGapCount = 0;
             if (batch.allPartitions) {
                 creditMs = Math.min(MAX_CREDIT_MS, creditMs + gapMs);
             }
         } else if (!outageProtected) {
             longGapCount = gapMs > LONG_GAP_MS ? longGapCount + 1 : 0;
-            long delayMs = batch.appendTimeMs - Math.min(batch.oldestOnTimeMs, batch.newestTimeMs);
-            boolean fresh = delayMs <= Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
-            if (fresh || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS) {
-                creditMs = gapMs > LONG_GAP_MS ? 0 : Math.max(0, creditMs - GAP_PENALTY_MS);
+            if (gapMs > LONG_GAP_MS && (!needsHold || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS)) {
+                creditMs = 0;
+            } else if (delayMs <= REGULAR_GAP_MS) {
+                creditMs = Math.max(0, creditMs - GAP_PENALTY_MS);
             }
         }
     }

@@ -45,6 +45,20 @@ class LiveWatermarkTest {
         }
     }
 
+    /** Appends one batch every {@code gapMs}, with an event for each millisecond of the gap. */
+    private void produceQueuedBatches(int batchCount, long gapMs) {
+        for (int index = 0; index < batchCount; index++) {
+            advanceTime(gapMs);
+            batch.reset(producerId, nowMs, baseSequence, true);
+            for (long eventTimeMs = nowMs - gapMs + 1; eventTimeMs <= nowMs; eventTimeMs++) {
+                lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
+                batch.addEventTime(eventTimeMs, watermark.getWatermark());
+            }
+            watermark.observeBatch(batch);
+            newestMs = nowMs;
+        }
+    }
+
     private void closeConnection() {
         nowMs++;
         watermark.observeLogEvent(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, nowMs, nowMs, producerId));
@@ -102,6 +116,19 @@ class LiveWatermarkTest {
         for (long drainGapMs : new long[] {5, 50, 150}) {
             advanceTime(1500);
             drainBacklog(drainGapMs);
+        }
+        assertThat(lateCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 0", "200, 0", "100, 30"})
+    void producerWithShortPausesBecomesActive(long pauseMs, int regularBatchCount) {
+        for (int round = 0; round < 40; round++) {
+            if (round == 20) {
+                lateCount = 0;
+            }
+            produceQueuedBatches(regularBatchCount, 10);
+            produceQueuedBatches(1, pauseMs);
         }
         assertThat(lateCount).isZero();
     }
