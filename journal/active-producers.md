@@ -74,6 +74,12 @@ Fewer partitions avoid it.
   five gaps of over 50 ms a second each had 43% of their first 10 s late, although 72% of those records were sent in time. Records up to 200 ms
   old now count towards the age, and a gap of up to 200 ms before a delayed batch earns credit. Ten steady and paused cases of the table were
   run again, with the same results.
+- Protection first ended 2 s after the outage for a producer that had caught up in that partition. A stock producer waits 30 s for a silent
+  leader, writes on to the other shards, and blocks when its buffer is full. In `tools/promise-check` that took 12 s, and 89,661 of 555,280 records
+  were late; the simulation's producer blocks within 320 ms, so it could not show this. A new leader now reports who has not returned, and the
+  other leaders flag those producers' batches. Two alternatives were only reasoned about: protecting every producer for `failover_timeout` makes
+  one that merely stops delay results by 45 s, and repeating the outage until all have returned doubles the wait for a dead one. The first is
+  used for producers that are not idempotent, whose return the log cannot see.
 - The outage rule first assumed that a producer keeps its id. One that is not idempotent is known by its connection, and
   returns to a new leader under another id, so each failover would have waited the full 45 s. A newly active connection now
   replaces the missing one that is least behind. If an unrelated producer starts at that moment, the missing one loses its protection.

@@ -3,9 +3,11 @@ package dev.gangway.log.partition;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -72,6 +74,18 @@ public final class ProducerTable {
             }
         }
         return new SequenceCheck(Verdict.OUT_OF_ORDER);
+    }
+
+    /** Returns the last append time of the {@code maxCount} producers that appended last, newest first. */
+    public Map<Long, Long> findLastAppendTimes(int maxCount) {
+        Map<Long, Long> timesMs = new LinkedHashMap<>();
+        List<Map.Entry<StateKey, ProducerState>> entries = new ArrayList<>(states.entrySet());
+        for (int index = entries.size() - 1; index >= 0 && timesMs.size() < maxCount; index--) {
+            Map.Entry<StateKey, ProducerState> entry = entries.get(index);
+            timesMs.putIfAbsent(
+                    entry.getKey().producerId, entry.getValue().batches.getLast().appendTimeMs);
+        }
+        return timesMs;
     }
 
     /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */

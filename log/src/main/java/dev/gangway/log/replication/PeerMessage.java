@@ -61,8 +61,17 @@ public sealed interface PeerMessage {
      * @param availableShardIds the input shards that it leads and that accept producers' batches
      * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
      *     link is not taken for an outage
+     * @param absentProducerIds the producers that have not returned to an input shard since it became the leader; sorted
+     * @param relayedProducerIds the {@code absentProducerIds} of other nodes; sorted
      */
-    record Pong(long pingSentNs, long wallClockMs, int[] availableShardIds, int[] relayedShardIds, SpaceReport space)
+    record Pong(
+            long pingSentNs,
+            long wallClockMs,
+            int[] availableShardIds,
+            int[] relayedShardIds,
+            long[] absentProducerIds,
+            long[] relayedProducerIds,
+            SpaceReport space)
             implements PeerMessage {}
 
     /** Takes ownership of {@code payload}. */

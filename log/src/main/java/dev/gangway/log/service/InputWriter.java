@@ -12,8 +12,10 @@ import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * Builds the entries of an input shard during one term: producers' batches, clock entries and log events.
@@ -32,6 +34,11 @@ final class InputWriter {
     private final MedianClock clock;
     private final OutageDetector outages;
     private final ProducerActivity activity;
+    private final AbsentProducers absentProducers;
+
+    /** The last append time of each producer that appended shortly before this term, and has sent nothing in it. */
+    private final Map<Long, Long> absentProducerTimesMs;
+
     private final List<Long> closedProducerIds = new ArrayList<>();
     private boolean outageDue = true;
     private long seenDisruptionCount;
@@ -47,12 +54,17 @@ final class InputWriter {
         state = leader.getStore().getState();
         topicId = topic.id();
         activity = new ProducerActivity(topic, shardId);
+        absentProducers = services.absentProducers();
+        absentProducerTimesMs = state.getProducers().findLastAppendTimes(AbsentProducers.MAX_PRODUCER_COUNT);
         lastOutageNs = node.getNanoTime();
         lastAdvanceNs = lastOutageNs - MAX_CLOCK_AGE_NS;
     }
 
     /** Does not release {@code batch}. */
     void produce(long connectionId, int partition, ByteBuf batch, Consumer<PartitionService.ProduceResult> callback) {
+        if (!absentProducerTimesMs.isEmpty()) {
+            absentProducerTimesMs.remove(batch.getLong(batch.readerIndex() + RecordBatches.PRODUCER_ID_OFFSET));
+        }
         int slot = state.getPartitions().findSlot(topicId, partition);
         ProducerTable.SequenceCheck check = state.getProducers().checkSequence(slot, batch, batch.readerIndex());
         switch (check.verdict()) {
@@ -91,10 +103,13 @@ final class InputWriter {
         if (!closedProducerIds.isEmpty()) {
             closedProducerIds.remove(Long.valueOf(producerId));
         }
-        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.ALL_PARTITIONS_FLAG)
+        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.LEADER_FLAGS)
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
         if (activity.recordAppend(producerId, connectionId, partition, timeMs)) {
             attributes |= RecordBatches.ALL_PARTITIONS_FLAG;
+        }
+        if (absentProducers.isAbsent(producerId)) {
+            attributes |= RecordBatches.ABSENT_PRODUCER_FLAG;
         }
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
@@ -152,6 +167,12 @@ final class InputWriter {
             advanceClock();
         }
         activity.removeIdleProducers(state.getClockMs());
+        long oldestTimeMs = clock.getTimeMs() - AbsentProducers.TIMEOUT_MS;
+        absentProducerTimesMs.values().removeIf(timeMs -> timeMs < oldestTimeMs);
+    }
+
+    LongStream streamAbsentProducerIds() {
+        return absentProducerTimesMs.keySet().stream().mapToLong(Long::longValue);
     }
 
     /**

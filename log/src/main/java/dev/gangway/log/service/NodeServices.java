@@ -9,15 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What all shards of a node share. */
-record NodeServices(LocalNode node, MedianClock clock, OutageDetector outages, DiskBudget budget, PeerMonitor peers) {
+record NodeServices(
+        LocalNode node,
+        MedianClock clock,
+        OutageDetector outages,
+        AbsentProducers absentProducers,
+        DiskBudget budget,
+        PeerMonitor peers) {
     static NodeServices create(LocalNode node, Disk disk, long diskLimitBytes) {
         MedianClock clock = new MedianClock(node.getLoop());
         OutageDetector outages = new OutageDetector(node);
+        AbsentProducers absentProducers = new AbsentProducers(node);
         PeerMonitor peers = new PeerMonitor(node, (peerId, pong) -> {
             clock.addSample(peerId, pong.pingSentNs(), pong.wallClockMs());
             outages.addReport(peerId, pong.availableShardIds(), pong.relayedShardIds());
+            absentProducers.addReport(peerId, pong.absentProducerIds(), pong.relayedProducerIds());
         });
-        return new NodeServices(node, clock, outages, new DiskBudget(disk, diskLimitBytes), peers);
+        return new NodeServices(node, clock, outages, absentProducers, new DiskBudget(disk, diskLimitBytes), peers);
     }
 
     /** The space reports of the replicas that answer. */

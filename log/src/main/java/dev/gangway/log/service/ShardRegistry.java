@@ -138,6 +138,7 @@ final class ShardRegistry implements PeerHandler.Node {
     void tick() {
         services.budget().update(getReplicas());
         services.outages().tick(findAvailableShardIds());
+        services.absentProducers().tick(findAbsentProducerIds());
         long leaderCount = shards.values().stream()
                 .filter(shard -> shard.getReplica().getLeader() != null)
                 .count();
@@ -153,6 +154,13 @@ final class ShardRegistry implements PeerHandler.Node {
                 .toArray();
     }
 
+    private long[] findAbsentProducerIds() {
+        return AbsentProducers.sortAndLimit(shards.values().stream()
+                .map(Shard::getInputWriter)
+                .filter(Objects::nonNull)
+                .flatMapToLong(InputWriter::streamAbsentProducerIds));
+    }
+
     @Override
     public PeerMessage.Pong answerPing(PeerMessage.Ping ping) {
         return new PeerMessage.Pong(
@@ -160,6 +168,8 @@ final class ShardRegistry implements PeerHandler.Node {
                 node.getLoop().getCurrentTimeMs(),
                 findAvailableShardIds(),
                 services.outages().findRelayedShardIds(),
+                findAbsentProducerIds(),
+                services.absentProducers().findRelayedProducerIds(),
                 services.budget().getReport());
     }
 

@@ -31,7 +31,7 @@ final class BatchReader {
                 batches.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
                 appendTimeMs,
                 batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),
-                (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0);
+                attributes);
 
         String batchFailure = null;
         try {

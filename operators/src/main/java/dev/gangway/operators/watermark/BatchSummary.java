@@ -1,6 +1,7 @@
 package dev.gangway.operators.watermark;
 
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
 public final class BatchSummary {
@@ -8,6 +9,7 @@ public final class BatchSummary {
     long appendTimeMs;
     int baseSequence;
     boolean allPartitions;
+    boolean absentElsewhere;
 
     /**
      * The oldest event time that was not late or at most {@link ProducerActivity#LONG_GAP_MS} old, or the append time.
@@ -23,13 +25,14 @@ public final class BatchSummary {
      *
      * @param baseSequence 0 for a producer's first batch in the partition; negative if the producer is not idempotent,
      *     in which case {@code producerId} names its connection
-     * @param allPartitions whether it has {@code RecordBatches.ALL_PARTITIONS_FLAG}
+     * @param attributes the batch's attributes, of which {@link RecordBatches#LEADER_FLAGS} are read
      */
-    public void reset(long producerId, long appendTimeMs, int baseSequence, boolean allPartitions) {
+    public void reset(long producerId, long appendTimeMs, int baseSequence, int attributes) {
         this.producerId = producerId;
         this.appendTimeMs = appendTimeMs;
         this.baseSequence = baseSequence;
-        this.allPartitions = allPartitions;
+        allPartitions = (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0;
+        absentElsewhere = (attributes & RecordBatches.ABSENT_PRODUCER_FLAG) != 0;
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
     }

@@ -155,11 +155,19 @@ final class ProducerActivity {
         if (creditMs >= ACTIVE_CREDIT_MS) {
             lastActiveMs = appendTimeMs;
         }
-        // A producer can stall shortly after an outage has ended, so protection outlasts it by producer_timeout.
         boolean caughtUp = appendTimeMs - newestTimeMs <= Math.max(source.producerTimeoutMs() / 4, REGULAR_GAP_MS);
-        if (caughtUp && !isWithinTimeout(lastOutageMs, appendTimeMs)) {
+        if (caughtUp && !mayStillBlock(batch, appendTimeMs - lastOutageMs)) {
             outageProtected = false;
         }
+    }
+
+    /**
+     * A producer can stall shortly after an outage has ended. One that still waits for another shard's former leader
+     * blocks much later, when its buffer is full. The log cannot tell whether an anonymous producer has returned there.
+     */
+    private boolean mayStillBlock(BatchSummary batch, long sinceOutageMs) {
+        return sinceOutageMs <= source.producerTimeoutMs()
+                || ((batch.absentElsewhere || anonymous) && sinceOutageMs <= source.failoverTimeoutMs());
     }
 
     private void updateCredit(BatchSummary batch, long gapMs) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.operators.watermark.TrafficModel.Partitioner;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ class LiveWatermarkTest {
     private long nowMs = 1_000_000;
     private long producerId = 7;
     private int baseSequence = 1;
+    private int extraFlags;
     private long newestMs;
     private int lateCount;
 
@@ -31,7 +33,8 @@ class LiveWatermarkTest {
     private void appendEvent(long eventTimeMs, boolean allPartitions) {
         watermark.advanceClock(nowMs);
         lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
-        batch.reset(producerId, nowMs, baseSequence, allPartitions);
+        batch.reset(
+                producerId, nowMs, baseSequence, extraFlags | (allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0));
         batch.addEventTime(eventTimeMs, watermark.getWatermark());
         watermark.observeBatch(batch);
         newestMs = eventTimeMs;
@@ -49,7 +52,7 @@ class LiveWatermarkTest {
     private void produceQueuedBatches(int batchCount, long gapMs) {
         for (int index = 0; index < batchCount; index++) {
             advanceTime(gapMs);
-            batch.reset(producerId, nowMs, baseSequence, true);
+            batch.reset(producerId, nowMs, baseSequence, RecordBatches.ALL_PARTITIONS_FLAG);
             for (long eventTimeMs = nowMs - gapMs + 1; eventTimeMs <= nowMs; eventTimeMs++) {
                 lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
                 batch.addEventTime(eventTimeMs, watermark.getWatermark());
@@ -232,6 +235,23 @@ class LiveWatermarkTest {
 
         assertThat(lateCount).isZero();
         assertThat(watermark.getWatermark() == nowMs - DISORDER_MS).isEqualTo(replaced);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true, 12000, true", "-1, false, 12000, true", "1, false, 12000, false", "1, true, 46000, false"})
+    void producerThatMayWaitForAnotherShardsFormerLeaderStaysProtected(
+            int sequence, boolean absent, long bufferFillMs, boolean expectedHold) {
+        baseSequence = sequence;
+        produceSteadily(1000, 10, true);
+        reportOutage(10);
+        extraFlags = absent ? RecordBatches.ABSENT_PRODUCER_FLAG : 0;
+        produceSteadily(bufferFillMs, 10, true);
+        advanceTime(18_000);
+        if (expectedHold) {
+            assertHeld();
+        } else {
+            assertFollowsClock();
+        }
     }
 
     @Test

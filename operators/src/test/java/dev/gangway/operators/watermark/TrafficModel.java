@@ -1,5 +1,6 @@
 package dev.gangway.operators.watermark;
 
+import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -123,7 +124,7 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
             }
             PartitionWatermark watermark = run.watermarks.get(target);
             watermark.advanceClock(nowMs);
-            run.summary.reset(id, nowMs, first ? 0 : 1, allPartitions);
+            run.summary.reset(id, nowMs, first ? 0 : 1, allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0);
             for (long eventTimeMs : openBatches.get(target)) {
                 run.summary.addEventTime(eventTimeMs, watermark.getWatermark());
                 if (run.random.nextInt(100) == 0) {

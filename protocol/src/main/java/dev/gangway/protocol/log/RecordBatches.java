@@ -33,6 +33,15 @@ public final class RecordBatches {
      */
     public static final int ALL_PARTITIONS_FLAG = 0x4000;
 
+    /**
+     * Another unused bit. The leader sets it if the batch's producer has not returned to some input shard since that
+     * shard's leader changed, and so may still block for all partitions.
+     */
+    public static final int ABSENT_PRODUCER_FLAG = 0x2000;
+
+    /** The attribute bits that only the leader sets. */
+    public static final int LEADER_FLAGS = ALL_PARTITIONS_FLAG | ABSENT_PRODUCER_FLAG;
+
     private RecordBatches() {}
 
     /** The total size of the batch that starts at {@code index}. */
