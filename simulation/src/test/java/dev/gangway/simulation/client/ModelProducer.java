@@ -23,7 +23,10 @@ public final class ModelProducer {
     private static final long BATCH_INTERVAL_MS = 40;
     private static final long HISTORY_MS = 20_000;
     private static final int MAX_BACKLOG_INTERVALS_PER_BATCH = 16;
-    private static final int MAX_QUEUED_BATCHES = 8;
+
+    /** By producer id. The larger buffer takes seconds to fill, so the producer blocks long after a failover. */
+    private static final List<Integer> BUFFER_BATCH_COUNTS = List.of(300, 8);
+
     private static final long PAUSE_MS = 1_000;
 
     private final SimulatedCluster cluster;
@@ -91,7 +94,7 @@ public final class ModelProducer {
         long nowMs = simulator.getCurrentTimeMs();
         long throughMs = Math.min(
                 Math.min(nowMs, endTimeMs), scheduleTimeMs + MAX_BACKLOG_INTERVALS_PER_BATCH * BATCH_INTERVAL_MS);
-        if (nowMs < pauseEndMs || countQueuedBatches() >= MAX_QUEUED_BATCHES || throughMs <= scheduleTimeMs) {
+        if (nowMs < pauseEndMs || isBufferFull() || throughMs <= scheduleTimeMs) {
             return;
         }
         if (settings.traffic() != ProducerSettings.Traffic.IRREGULAR) {
@@ -111,6 +114,11 @@ public final class ModelProducer {
             values.add(events.generateSteadyValue(timeMs, active));
         }
         return values;
+    }
+
+    private boolean isBufferFull() {
+        return countQueuedBatches()
+                >= BUFFER_BATCH_COUNTS.get((int) (settings.producerId() % BUFFER_BATCH_COUNTS.size()));
     }
 
     private long chooseGapMs() {
