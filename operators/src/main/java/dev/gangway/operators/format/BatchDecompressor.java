@@ -1,7 +1,8 @@
 package dev.gangway.operators.format;
 
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +32,9 @@ public final class BatchDecompressor {
     private static final int LZ4_BLOCK_CHECKSUM_FLAG = 0x10;
     private static final int LZ4_CONTENT_SIZE_FLAG = 0x08;
 
+    /** Creating a context costs several times as much as decompressing a small batch. */
+    private static final ThreadLocal<ZstdDecompressCtx> ZSTD_CONTEXT = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
     private final ByteReader input = new ByteReader();
     private ByteWriter output = new ByteWriter(0);
 
@@ -51,12 +55,10 @@ public final class BatchDecompressor {
                 case GZIP -> readStream(new GZIPInputStream(new ByteArrayInputStream(array, offset, length), 4096));
                 case SNAPPY -> readSnappy();
                 case LZ4 -> readLz4Frame();
-                case ZSTD ->
-                    readStream(new ZstdInputStreamNoFinalizer(
-                            new ByteArrayInputStream(array, offset, length), RecyclingBufferPool.INSTANCE));
+                case ZSTD -> readZstd(array, offset, length);
                 default -> throw new MalformedDataException("unknown compression codec " + codec);
             }
-        } catch (IOException | LZ4Exception e) {
+        } catch (IOException | LZ4Exception | ZstdException e) {
             throw new MalformedDataException("invalid data for compression codec " + codec);
         }
         checkSize(0);
@@ -72,6 +74,24 @@ public final class BatchDecompressor {
                 byteCount = stream.readNBytes(output.getArray(), start, READ_BYTES);
                 output.truncate(start + byteCount);
             } while (byteCount == READ_BYTES);
+        }
+    }
+
+    /** A producer's frame does not declare its size, so the capacity doubles until it suffices. */
+    private void readZstd(byte[] array, int offset, int length) {
+        for (int capacity = Math.max(READ_BYTES, output.getArray().length); ; capacity *= 2) {
+            output.clear();
+            output.reserveBytes(capacity);
+            try {
+                output.truncate(
+                        ZSTD_CONTEXT.get().decompressByteArray(output.getArray(), 0, capacity, array, offset, length));
+                return;
+            } catch (ZstdException e) {
+                if (e.getErrorCode() != Zstd.errDstSizeTooSmall()) {
+                    throw e;
+                }
+                checkSize(1);
+            }
         }
     }
 
