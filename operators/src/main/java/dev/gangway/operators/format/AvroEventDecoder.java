@@ -13,9 +13,11 @@ final class AvroEventDecoder implements EventDecoder {
      * One field of the record, in schema order.
      *
      * @param usage null if the job does not read the field
+     * @param plainLong whether the type is a long, without a union
+     * @param onlyKey the key that receives the value, if that is the field's only use
      */
     private record Step(
-            String name, AvroType type, @Nullable EventField usage, long timeUnitsPerMs, List<Key> enumSymbols) {}
+            String name, AvroType type, @Nullable EventField usage, long timeUnitsPerMs, List<Key> enumSymbols, boolean plainLong, @Nullable Key onlyKey) {}
 
     private final DecodedEvent event;
     private final Step[] steps;
@@ -33,15 +35,18 @@ final class AvroEventDecoder implements EventDecoder {
 
     private static Step compileStep(Schema.Field field, List<EventField> usages) {
         Schema valueSchema = AvroSchemas.removeNullBranch(field.schema());
+        EventField usage = usages.stream()
+                .filter(candidate -> candidate.name().equals(field.name()))
+                .findFirst()
+                .orElse(null);
         return new Step(
                 field.name(),
                 AvroType.compileSchema(field.schema()),
-                usages.stream()
-                        .filter(usage -> usage.name().equals(field.name()))
-                        .findFirst()
-                        .orElse(null),
+                usage,
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
-                AvroType.createSymbolKeys(valueSchema));
+                AvroType.createSymbolKeys(valueSchema),
+                field.schema().getType() == Schema.Type.LONG,
+                usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null);
     }
 
     @Override
@@ -52,7 +57,13 @@ final class AvroEventDecoder implements EventDecoder {
         for (Step step : steps) {
             try {
                 EventField usage = step.usage;
-                if (usage == null) {
+                if (step.plainLong) {
+                    long number = input.readZigzag();
+                    if (usage != null) {
+                        assignInteger(step, usage, number);
+                        idReadable |= usage.id();
+                    }
+                } else if (usage == null) {
                     step.type.skipDatum(input, 0);
                 } else if (readField(step, usage)) {
                     idReadable |= usage.id();
@@ -82,35 +93,48 @@ final class AvroEventDecoder implements EventDecoder {
             case NULL -> {
                 return false;
             }
-            case INT, LONG -> {
-                long value = branch.readInteger(input);
-                for (Key key : usage.keys()) {
-                    key.setLong(value);
-                }
-                if (usage.eventTime()) {
-                    event.setEventTimeMs(step.timeUnitsPerMs == 1 ? value : Math.floorDiv(value, step.timeUnitsPerMs));
-                }
-            }
+            case INT, LONG -> assignInteger(step, usage, branch.readInteger(input));
             case ENUM -> {
                 Key symbol = step.enumSymbols.get((int) branch.readInteger(input));
                 for (Key key : usage.keys()) {
                     key.setEncoded(symbol.getBytes(), 0);
                 }
             }
-            default -> readContent(branch, usage);
+            default -> readContent(step, branch, usage);
         }
         return true;
     }
 
-    private void readContent(AvroType branch, EventField usage) {
+    private void assignInteger(Step step, EventField usage, long value) {
+        if (step.onlyKey != null) {
+            step.onlyKey.setLong(value);
+            return;
+        }
+        for (Key key : usage.keys()) {
+            key.setLong(value);
+        }
+        if (usage.eventTime()) {
+            event.setEventTimeMs(step.timeUnitsPerMs == 1 ? value : Math.floorDiv(value, step.timeUnitsPerMs));
+        }
+    }
+
+    private void assignContent(Key key, AvroType branch, int start, int length) {
+        if (branch.getType() == Schema.Type.STRING) {
+            key.setString(input.getArray(), start, length);
+        } else {
+            key.setBytes(input.getArray(), start, length);
+        }
+    }
+
+    private void readContent(Step step, AvroType branch, EventField usage) {
         int start = branch.skipContent(input);
         int length = input.getPosition() - start;
+        if (step.onlyKey != null) {
+            assignContent(step.onlyKey, branch, start, length);
+            return;
+        }
         for (Key key : usage.keys()) {
-            if (branch.getType() == Schema.Type.STRING) {
-                key.setString(input.getArray(), start, length);
-            } else {
-                key.setBytes(input.getArray(), start, length);
-            }
+            assignContent(key, branch, start, length);
         }
         if (usage.eventTime()) {
             event.setEventTimeMs(timeParser.parseTime(input.getArray(), start, length));

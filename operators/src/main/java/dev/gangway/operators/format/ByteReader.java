@@ -53,6 +53,24 @@ public final class ByteReader {
         return Bytes.decodeZigzag(readVarint());
     }
 
+    /** Faster than {@link #readZigzag} if the size is predictable, since the next read need not wait for this one. */
+    public long readShortZigzag() {
+        int start = position;
+        if (limit - start >= 2) {
+            int first = array[start];
+            if (first >= 0) {
+                position = start + 1;
+                return Bytes.decodeZigzag(first);
+            }
+            int second = array[start + 1];
+            if (second >= 0) {
+                position = start + 2;
+                return Bytes.decodeZigzag((first & 0x7F) | second << 7);
+            }
+        }
+        return readZigzag();
+    }
+
     public long readVarint() {
         int start = position;
         if (start <= array.length - Long.BYTES) {

@@ -25,7 +25,7 @@ public final class RecordCursor {
         record.wrap(records.getArray(), records.getPosition(), records.getRemaining());
         long count = 0;
         for (; record.getRemaining() > 0; count++) {
-            record.skipBytes(record.readZigzag());
+            record.skipBytes(record.readShortZigzag());
         }
         if (count != expectedCount) {
             throw new MalformedDataException("found " + count + " records, but the header declares " + expectedCount);
@@ -38,15 +38,15 @@ public final class RecordCursor {
 
     /** After a failure within a record of valid length, the next call reads the following record. */
     public void readNextRecord() {
-        long length = records.readZigzag();
+        long length = records.readShortZigzag();
         int start = records.skipBytes(length);
         record.wrap(records.getArray(), start, (int) length);
         record.skipBytes(1); // attributes
-        record.readVarint(); // timestamp delta
-        record.readVarint(); // offset delta
-        long keyLength = record.readZigzag();
+        record.readShortZigzag(); // timestamp delta
+        record.readShortZigzag(); // offset delta
+        long keyLength = record.readShortZigzag();
         record.skipBytes(keyLength == -1 ? 0 : keyLength);
-        long valueLengthField = record.readZigzag();
+        long valueLengthField = record.readShortZigzag();
         valueOffset = record.skipBytes(valueLengthField == -1 ? 0 : valueLengthField);
         valueLength = (int) valueLengthField;
     }
