@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 public final class Bytes {
     public static final int MAX_VARINT_BYTES = 10;
 
+    private static final int MAX_WORD_COPY_BYTES = 96;
     private static final VarHandle LONG = createView(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = createView(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -41,17 +42,22 @@ public final class Bytes {
     }
 
     /**
-     * Copies between two arrays, and may overwrite up to 15 bytes after the target range. For the few bytes of a key,
-     * whole words are faster than {@link System#arraycopy}, whose masked stores are not forwarded to later loads.
+     * Copies between two different arrays, and may overwrite up to 23 bytes after the target range. For a key or a short
+     * record, whole words are faster than {@link System#arraycopy}; journal/operator-cpu.md has the measurements.
      */
     public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         int room = Math.min(source.length - sourceOffset, target.length - targetOffset);
         if (length <= Long.BYTES && room >= Long.BYTES) {
             putLong(target, targetOffset, getLong(source, sourceOffset));
-        } else if (length <= 3 * Long.BYTES && room >= 3 * Long.BYTES) {
-            putLong(target, targetOffset, getLong(source, sourceOffset));
-            putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
-            putLong(target, targetOffset + 2 * Long.BYTES, getLong(source, sourceOffset + 2 * Long.BYTES));
+        } else if (length <= MAX_WORD_COPY_BYTES && room >= length + 3 * Long.BYTES) {
+            int end = sourceOffset + length;
+            do {
+                putLong(target, targetOffset, getLong(source, sourceOffset));
+                putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+                putLong(target, targetOffset + 2 * Long.BYTES, getLong(source, sourceOffset + 2 * Long.BYTES));
+                sourceOffset += 3 * Long.BYTES;
+                targetOffset += 3 * Long.BYTES;
+            } while (sourceOffset < end);
         } else {
             System.arraycopy(source, sourceOffset, target, targetOffset, length);
         }
