@@ -26,7 +26,7 @@ final class IdSet extends SegmentedHashTable {
     private static final int PREFETCH_ID_COUNT = 256;
 
     /** Most ids are new, and the probe for one ends at an empty slot. */
-    private static final int PROBE_LENGTH = 6;
+    private static final int PROBE_LENGTH = 8;
 
     private final long retentionMs;
     private final IdLog log = new IdLog();

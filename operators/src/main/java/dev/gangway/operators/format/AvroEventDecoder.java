@@ -17,7 +17,13 @@ final class AvroEventDecoder implements EventDecoder {
      * @param onlyKey the key that receives the value, if that is the field's only use
      */
     private record Step(
-            String name, AvroType type, @Nullable EventField usage, long timeUnitsPerMs, List<Key> enumSymbols, boolean plainLong, @Nullable Key onlyKey) {}
+            String name,
+            AvroType type,
+            @Nullable EventField usage,
+            long timeUnitsPerMs,
+            List<Key> enumSymbols,
+            boolean plainLong,
+            @Nullable Key onlyKey) {}
 
     private final DecodedEvent event;
     private final Step[] steps;
