@@ -236,9 +236,10 @@ class WorkerFailureTest {
         cluster.submitJob("job", 6);
 
         cluster.workers.get("worker-0").failAttempts("connection closed", "worker-3", false);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1);
         cluster.workers.get("worker-1").failAttempts("connection closed", "worker-4", false);
 
-        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 3, 1).workers())
                 .containsExactlyInAnyOrder("worker-0", "worker-1", "worker-2");
     }
 

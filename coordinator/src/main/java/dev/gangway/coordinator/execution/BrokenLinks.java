@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The connections between hosts that broke in one attempt. If those of several workers of one host broke, the host's
+ * The connections between hosts that broke in consecutive attempts. If those of several workers of one host broke, the host's
  * network is the cause, and excluding its workers one restart at a time would outlast each exclusion.
  */
 final class BrokenLinks {

@@ -33,23 +33,24 @@ public final class Execution {
     private final long startMs;
     private final int earlierErrorCount;
     private final Tally suspects = new Tally();
-    private final BrokenLinks brokenLinks = new BrokenLinks();
+    private final BrokenLinks brokenLinks;
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
     private boolean stopped;
 
-    /** {@code earlierErrorCount} is the {@link #countConsecutiveErrors} of the job's previous execution. */
+    /** If the job's {@code previous} execution ended in an early error, its backoff and broken links carry over. */
     Execution(
             LeaderClock clock,
             MetadataStore store,
             Membership membership,
             AttemptDriver driver,
-            int earlierErrorCount,
+            @Nullable Execution previous,
             Runnable failureListener) {
         this.clock = clock;
         this.membership = membership;
         this.driver = driver;
-        this.earlierErrorCount = earlierErrorCount;
+        earlierErrorCount = previous == null ? 0 : previous.countConsecutiveErrors();
+        brokenLinks = previous != null && earlierErrorCount > 0 ? previous.brokenLinks : new BrokenLinks();
         this.failureListener = failureListener;
         monitor = new StallMonitor(clock, store, membership, driver);
         startMs = clock.getTimeMs();
@@ -77,7 +78,7 @@ public final class Execution {
         return monitor.countRestoringMembers();
     }
 
-    int countConsecutiveErrors() {
+    private int countConsecutiveErrors() {
         return reportedError == null || getAgeMs() > STABLE_PERIOD_MS ? 0 : Math.min(earlierErrorCount + 1, 16);
     }
 

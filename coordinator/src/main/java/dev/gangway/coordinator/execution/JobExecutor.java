@@ -69,7 +69,7 @@ public final class JobExecutor {
                 previous.stop();
             }
             if (job.state().holdsSlots()) {
-                startExecution(job, previous == null ? 0 : previous.countConsecutiveErrors());
+                startExecution(job, previous);
             }
         }
     }
@@ -120,10 +120,10 @@ public final class JobExecutor {
         return null;
     }
 
-    private void startExecution(Job job, int earlierErrorCount) {
+    private void startExecution(Job job, @Nullable Execution previous) {
         AttemptDriver driver =
                 new AttemptDriver(clock, store, membership, job, fixedEpochIntervalMs, this::proposeCommit);
-        Execution execution = new Execution(clock, store, membership, driver, earlierErrorCount, failureListener);
+        Execution execution = new Execution(clock, store, membership, driver, previous, failureListener);
         executionsByJobId.put(job.id(), execution);
         execution.start();
     }
