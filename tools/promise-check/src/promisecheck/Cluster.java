@@ -1,0 +1,127 @@
+package promisecheck;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+
+/** A local cluster, controlled only through {@code bin/gangway} and signals to its own pids. */
+final class Cluster implements AutoCloseable {
+    static final int WORKER_COUNT = 3;
+
+    record Result(int exitCode, String stdout, String stderr, long durationMs) {
+        JsonNode parseJson() {
+            return Codec.parseJson(stdout.getBytes(UTF_8));
+        }
+    }
+
+    final Path directory;
+    private final List<String> startArguments;
+
+    Cluster(Path directory, int basePort, int slotsPerWorker) {
+        this.directory = directory;
+        startArguments = List.of(("cluster start --workers %d --slots %d --log-nodes 3 --coordinators 3 --base-port %d"
+                        + " --epoch-interval-ms 40 --worker-heap 1g --log-heap 512m --data-loops 1")
+                .formatted(WORKER_COUNT, slotsPerWorker, basePort)
+                .split(" "));
+    }
+
+    Result runProcess(List<String> command) {
+        try {
+            Path stdout = Files.createTempFile(directory, "stdout", null);
+            Path stderr = Files.createTempFile(directory, "stderr", null);
+            long startTime = System.currentTimeMillis();
+            Process process = new ProcessBuilder(command)
+                    .redirectOutput(stdout.toFile())
+                    .redirectError(stderr.toFile())
+                    .start();
+            if (!process.waitFor(150, TimeUnit.SECONDS)) {
+                process.destroyForcibly();
+                throw new IllegalStateException(command + " did not exit in 150 s");
+            }
+            Result result = new Result(
+                    process.exitValue(),
+                    Files.readString(stdout),
+                    Files.readString(stderr),
+                    System.currentTimeMillis() - startTime);
+            Files.delete(stdout);
+            Files.delete(stderr);
+            return result;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } catch (InterruptedException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    Result runGangway(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("gangway.launcher")));
+        command.addAll(List.of(arguments));
+        return runProcess(command);
+    }
+
+    /** Runs a command with {@code --dir}. */
+    Result runCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.addAll(2, List.of("--dir", directory.resolve("cluster").toString()));
+        return runGangway(command.toArray(String[]::new));
+    }
+
+    Result requireSuccess(String... arguments) {
+        Result result = runCommand(arguments);
+        if (result.exitCode() != 0) {
+            throw new IllegalStateException(List.of(arguments) + " failed: " + result);
+        }
+        return result;
+    }
+
+    void startNodes() {
+        requireSuccess(startArguments.toArray(String[]::new));
+    }
+
+    JsonNode getStatus() {
+        return requireSuccess("cluster", "status", "--json").parseJson();
+    }
+
+    JsonNode getJobStatus(String jobName) {
+        return requireSuccess("job", "status", jobName, "--json").parseJson();
+    }
+
+    static List<JsonNode> listNodes(JsonNode status, String role) {
+        return status.required("nodes")
+                .valueStream()
+                .filter(node -> node.required("role").asText().equals(role))
+                .toList();
+    }
+
+    void sendSignal(String signal, List<JsonNode> nodes) {
+        List<String> command = new ArrayList<>(List.of("bash", "-c", "kill -" + signal + " \"$@\"", "kill"));
+        nodes.forEach(node -> command.add(node.required("pid").asText()));
+        Result result = runProcess(command);
+        if (result.exitCode() != 0) {
+            throw new IllegalStateException("a node has exited by itself: " + result);
+        }
+    }
+
+    static void waitUntil(String description, long timeoutMs, Callable<Boolean> condition) throws Exception {
+        long deadline = System.currentTimeMillis() + timeoutMs;
+        while (!condition.call()) {
+            if (System.currentTimeMillis() > deadline) {
+                throw new IllegalStateException("timeout of " + timeoutMs + " ms while waiting until " + description);
+            }
+            Thread.sleep(300);
+        }
+    }
+
+    @Override
+    public void close() {
+        runCommand("cluster", "stop");
+    }
+}

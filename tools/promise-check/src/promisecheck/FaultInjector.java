@@ -1,0 +1,162 @@
+package promisecheck;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** Injects one round of faults at a time. In a round, at most one log node and one coordinator lose data. */
+final class FaultInjector {
+    enum Target {
+        WORKER,
+        LOG_LEADER,
+        COORDINATOR_LEADER,
+        ONE_OF_EACH,
+        TWO_LOG_NODES,
+        ALL_WORKERS,
+        ALL_COORDINATORS,
+        WHOLE_CLUSTER
+    }
+
+    enum Action {
+        KILL,
+        PAUSE,
+        EMPTY_DIRECTORY,
+        OLD_DIRECTORY
+    }
+
+    record Fault(Target target, Action action, long durationMs) {}
+
+    record Interval(long startTime, long endTime) {}
+
+    private final Cluster cluster;
+    private final Random random;
+    private final Report report;
+    private final List<Interval> intervals = new ArrayList<>();
+
+    FaultInjector(Cluster cluster, Random random, Report report) {
+        this.cluster = cluster;
+        this.random = random;
+        this.report = report;
+    }
+
+    List<Interval> getIntervals() {
+        return intervals;
+    }
+
+    /** Copies each data directory while its node is paused, for a later {@code OLD_DIRECTORY}. */
+    void copyDataDirectories() {
+        for (JsonNode node : cluster.getStatus().required("nodes")) {
+            String dataDirectory = node.required("data_dir").asText();
+            cluster.sendSignal("STOP", List.of(node));
+            cluster.runProcess(
+                    List.of("cp", "-a", dataDirectory, getCopyPath(node).toString()));
+            cluster.sendSignal("CONT", List.of(node));
+        }
+    }
+
+    private Path getCopyPath(JsonNode node) {
+        return cluster.directory.resolve("old-" + node.required("id").asText());
+    }
+
+    void injectFault(Fault fault) throws Exception {
+        JsonNode status = cluster.getStatus();
+        List<JsonNode> nodes = selectNodes(status, fault.target());
+        long attempt =
+                cluster.getJobStatus(Workload.JOB_NAME).required("attempt").asLong();
+        Report.printLine(
+                "%s on %s, attempt %d",
+                fault, nodes.stream().map(node -> node.get("id")).toList(), attempt);
+        long startTime = System.currentTimeMillis();
+        cluster.sendSignal(fault.action() == Action.PAUSE ? "STOP" : "KILL", nodes);
+        Thread.sleep(fault.durationMs());
+        if (fault.action() == Action.PAUSE) {
+            cluster.sendSignal("CONT", nodes);
+        } else {
+            restartNodes(fault, nodes);
+        }
+        awaitRecovery();
+        intervals.add(new Interval(startTime, System.currentTimeMillis()));
+        if (fault.target() == Target.LOG_LEADER || fault.target() == Target.COORDINATOR_LEADER) {
+            JsonNode job = cluster.getJobStatus(Workload.JOB_NAME);
+            report.checkPromise(
+                    "a log or coordinator failover restarts no group",
+                    job.required("attempt").asLong() == attempt,
+                    job::toString);
+        }
+    }
+
+    private void restartNodes(Fault fault, List<JsonNode> nodes) {
+        List<String> damagedRoles = new ArrayList<>();
+        for (JsonNode node : nodes) {
+            String dataDirectory = node.required("data_dir").asText();
+            if (fault.action() != Action.KILL
+                    && !damagedRoles.contains(node.required("role").asText())) {
+                damagedRoles.add(node.required("role").asText());
+                cluster.runProcess(List.of("rm", "-rf", dataDirectory));
+                if (fault.action() == Action.OLD_DIRECTORY && Files.exists(getCopyPath(node))) {
+                    cluster.runProcess(List.of("cp", "-a", getCopyPath(node).toString(), dataDirectory));
+                }
+            }
+        }
+        if (fault.target() == Target.WHOLE_CLUSTER) {
+            cluster.startNodes();
+        } else {
+            nodes.forEach(node -> cluster.requireSuccess(
+                    "cluster", "start-node", node.required("id").asText()));
+        }
+    }
+
+    private void awaitRecovery() throws Exception {
+        Cluster.waitUntil("every node and shard is healthy", 90_000, () -> {
+            JsonNode status = cluster.getStatus();
+            return status.path("available").asBoolean()
+                    && status.required("under_replicated_shard_count").asInt() == 0
+                    && status.required("unavailable_shard_count").asInt() == 0
+                    && status.required("nodes")
+                            .valueStream()
+                            .allMatch(node -> node.path("alive").asBoolean());
+        });
+        Cluster.waitUntil("committed_watermark has caught up", 60_000, () -> {
+            long requestTime = System.currentTimeMillis();
+            return cluster.getJobStatus(Workload.JOB_NAME)
+                            .path("committed_watermark")
+                            .asLong()
+                    > requestTime - 500;
+        });
+        Report.printLine("recovered");
+    }
+
+    private List<JsonNode> selectNodes(JsonNode status, Target target) {
+        List<JsonNode> workers = Cluster.listNodes(status, "worker");
+        List<JsonNode> logNodes = Cluster.listNodes(status, "log");
+        List<JsonNode> coordinators = Cluster.listNodes(status, "coordinator");
+        List<String> inputLeaders = status.required("shards")
+                .valueStream()
+                .filter(shard -> shard.required("kind").asText().equals("INPUT"))
+                .map(shard -> shard.required("leader").asText())
+                .toList();
+        String leaderId = inputLeaders.get(random.nextInt(inputLeaders.size()));
+        JsonNode logLeader = logNodes.stream()
+                .filter(node -> node.required("id").asText().equals(leaderId))
+                .findFirst()
+                .orElseThrow();
+        JsonNode coordinatorLeader = coordinators.stream()
+                .filter(node -> node.required("leader").asBoolean())
+                .findFirst()
+                .orElseThrow();
+        JsonNode worker = workers.get(random.nextInt(workers.size()));
+        return switch (target) {
+            case WORKER -> List.of(worker);
+            case LOG_LEADER -> List.of(logLeader);
+            case COORDINATOR_LEADER -> List.of(coordinatorLeader);
+            case ONE_OF_EACH -> List.of(worker, logLeader, coordinatorLeader);
+            case TWO_LOG_NODES -> List.of(logLeader, logNodes.get((logNodes.indexOf(logLeader) + 1) % logNodes.size()));
+            case ALL_WORKERS -> workers;
+            case ALL_COORDINATORS -> coordinators;
+            case WHOLE_CLUSTER -> status.required("nodes").valueStream().toList();
+        };
+    }
+}

@@ -1,0 +1,79 @@
+package promisecheck;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import promisecheck.Classifier.ClassifiedRecord;
+import promisecheck.FaultInjector.Interval;
+
+/** Decides for each late record that was created on schedule whether the watermark had to wait for its producer. */
+record LatenessChecker(Workload workload, List<Interval> faults, Report report) {
+    private static final long ACTIVE_GAP_MS = 50;
+    private static final long ACTIVE_DURATION_MS = 1_000;
+
+    void checkLateness(List<ClassifiedRecord> records) {
+        Map<String, Long> causeCounts = new TreeMap<>();
+        for (int index = 0; index < workload.traffic().producerCount(); index++) {
+            List<ClassifiedRecord> producerRecords = new ArrayList<>();
+            for (ClassifiedRecord record : records) {
+                if (record.sent().producerIndex == index && !record.sent().event.isMalformed()) {
+                    producerRecords.add(record);
+                }
+            }
+            producerRecords.sort(Comparator.comparingLong(record -> record.sent().appendTime));
+            checkProducer(producerRecords, causeCounts);
+        }
+        Report.printLine("records created on schedule: %s", causeCounts);
+    }
+
+    /**
+     * A producer is protected from the end of a second with gaps of at most 50 ms in every partition, until it is
+     * more than producer_timeout behind outside a fault. The schedule has no idle periods, so every gap is a pause.
+     */
+    private void checkProducer(List<ClassifiedRecord> records, Map<String, Long> causeCounts) {
+        long[] lastAppendTimes = new long[workload.partitionCount()];
+        long[] newestEventTimes = new long[workload.partitionCount()];
+        long regularSince = Long.MAX_VALUE;
+        String state = "late: producer not yet active";
+        boolean isProtected = false;
+        for (ClassifiedRecord record : records) {
+            SentRecord sent = record.sent();
+            long lagMs = sent.appendTime - Arrays.stream(newestEventTimes).min().orElseThrow();
+            boolean isInFault = faults.stream()
+                    .anyMatch(fault -> fault.startTime() <= sent.appendTime && sent.appendTime <= fault.endTime());
+            if (sent.appendTime - Arrays.stream(lastAppendTimes).min().orElseThrow() > ACTIVE_GAP_MS) {
+                regularSince = sent.appendTime;
+            }
+            if (lagMs > Workload.PRODUCER_TIMEOUT_MS && !(isInFault && isProtected)) {
+                state = isProtected ? "late: producer over producer_timeout behind, without a fault" : state;
+                isProtected = false;
+                regularSince = sent.appendTime;
+            } else if (sent.appendTime - regularSince >= ACTIVE_DURATION_MS) {
+                isProtected = true;
+            }
+            boolean isLate = record.reason() != null;
+            boolean isBehindProducer =
+                    record.minWatermark() <= newestEventTimes[sent.partition] - workload.outOfOrdernessMs();
+            if (isProtected && sent.isOnSchedule) {
+                report.checkPromise(
+                        isInFault
+                                ? "a fault makes no active producer's record late"
+                                : "an active producer's pause makes nothing late",
+                        !isLate || isBehindProducer,
+                        () -> sent + ", watermark " + record.minWatermark() + ", producer " + lagMs + " ms behind");
+            }
+            if (sent.isOnSchedule) {
+                String cause = isBehindProducer
+                        ? "late: behind a newer record of its producer"
+                        : isProtected ? "late: producer active" : state;
+                causeCounts.merge(isLate ? cause : "on time", 1L, Long::sum);
+            }
+            lastAppendTimes[sent.partition] = sent.appendTime;
+            newestEventTimes[sent.partition] =
+                    Math.max(newestEventTimes[sent.partition], Math.min(record.getEventTime(), sent.appendTime));
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package promisecheck;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
+import promisecheck.Classifier.ClassifiedRecord;
+import promisecheck.FaultInjector.Action;
+import promisecheck.FaultInjector.Fault;
+import promisecheck.RecordingConsumer.Row;
+
+/** Records the clients of one job while producers pause and nodes fail, and checks the record. */
+record LoadScenario(Workload workload, int producerPauseCount, List<Fault> faults) implements Scenario {
+    private static final long WARM_UP_MS = 8_000;
+    private static final long FAULT_GAP_MS = 3_000;
+
+    @Override
+    public void runChecks(Path directory, int basePort, Random random, Report report) throws Exception {
+        Report.printLine("%s", workload);
+        // Every slot is in use, so a lost worker shrinks the job.
+        int slotsPerWorker = (workload.getSlotCount() + Cluster.WORKER_COUNT - 1) / Cluster.WORKER_COUNT;
+        try (Cluster cluster = new Cluster(directory, basePort, slotsPerWorker)) {
+            cluster.startNodes();
+            cluster.requireSuccess(
+                    "topic", "create", Workload.INPUT_TOPIC, "--partitions", "" + workload.partitionCount());
+            Files.writeString(directory.resolve("event.avsc"), new Codec(workload).formatSchema());
+            Path jobFile = Files.writeString(directory.resolve("job.yaml"), workload.formatJobFile());
+            cluster.requireSuccess("job", "submit", jobFile.toString());
+            recordAndCheck(cluster, random, report);
+        }
+    }
+
+    private void recordAndCheck(Cluster cluster, Random random, Report report) throws Exception {
+        String servers = cluster.getStatus().required("bootstrap_servers").asText();
+        FaultInjector injector = new FaultInjector(cluster, new Random(random.nextLong()), report);
+        if (faults.stream().anyMatch(fault -> fault.action() == Action.OLD_DIRECTORY)) {
+            injector.copyDataDirectories();
+        }
+        List<String> allTopics = new ArrayList<>(workload.listOutputTopics());
+        allTopics.add(Workload.INPUT_TOPIC);
+        var committedConsumer = new RecordingConsumer(servers, workload.listOutputTopics(), "read_committed", report);
+        var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
+        var sampler = new WatermarkSampler(cluster, servers, workload.listOutputTopics());
+
+        List<SentRecord> sent = runProducers(servers, injector, random, report);
+        long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
+        Cluster.waitUntil(
+                "every window is committed",
+                60_000,
+                () -> cluster.getJobStatus(Workload.JOB_NAME)
+                                .path("committed_watermark")
+                                .asLong()
+                        > lastWindowEnd);
+        Map<TopicPartition, List<Row>> output = committedConsumer.finishReading();
+        Map<TopicPartition, List<Row>> stored =
+                new RecordingConsumer(servers, allTopics, "read_committed", report).finishReading();
+        LogChecker logChecker = new LogChecker(report);
+        logChecker.compareReads("read_committed", output, stored);
+        logChecker.compareReads("read_uncommitted", uncommittedConsumer.finishReading(), stored);
+        ResultChecker resultChecker = new ResultChecker(workload, output, sampler.finishSampling(), report);
+        cluster.close();
+
+        List<List<SentRecord>> input = logChecker.checkInput(workload.partitionCount(), sent, stored);
+        List<ClassifiedRecord> records = new Classifier(workload, report)
+                .classifyRecords(input, resultChecker.listRows(Workload.EXCEPTION_TOPIC)).stream()
+                        .flatMap(List::stream)
+                        .toList();
+        new LatenessChecker(workload, injector.getIntervals(), report).checkLateness(records);
+        resultChecker.checkResults(records);
+        if (report.hasViolations()) {
+            Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
+                    records.stream().map(ClassifiedRecord::toString)::iterator);
+        }
+    }
+
+    private List<SentRecord> runProducers(String servers, FaultInjector injector, Random random, Report report)
+            throws Exception {
+        List<RecordingProducer> producers = new ArrayList<>();
+        long firstSeed = random.nextLong();
+        for (int index = 0; index < workload.traffic().producerCount(); index++) {
+            producers.add(new RecordingProducer(servers, workload, index, firstSeed + index * 0x9E3779B97FL, report));
+        }
+        producers.forEach(Thread::start);
+        try {
+            Thread.sleep(WARM_UP_MS);
+            for (int index = 0; index < producerPauseCount; index++) {
+                producers.get(random.nextInt(producers.size())).pauseSending(1_000);
+                Thread.sleep(FAULT_GAP_MS);
+            }
+            for (Fault fault : faults) {
+                injector.injectFault(fault);
+                Thread.sleep(FAULT_GAP_MS);
+            }
+            Thread.sleep(WARM_UP_MS / 2);
+        } finally {
+            producers.forEach(RecordingProducer::endSchedule);
+        }
+        List<SentRecord> sent = new ArrayList<>();
+        for (RecordingProducer producer : producers) {
+            sent.addAll(producer.awaitRecords());
+        }
+        return sent;
+    }
+}

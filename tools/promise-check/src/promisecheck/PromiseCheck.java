@@ -1,0 +1,137 @@
+package promisecheck;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import org.apache.commons.io.file.PathUtils;
+import promisecheck.FaultInjector.Action;
+import promisecheck.FaultInjector.Fault;
+import promisecheck.FaultInjector.Target;
+import promisecheck.Workload.Traffic;
+
+/** Runs the named scenarios, or all. Exits with 1 if a promise is broken. */
+public final class PromiseCheck {
+    private static final List<String> SCENARIO_NAMES = List.of(
+            "commands",
+            "producer-pause",
+            "log-failover",
+            "stock-timeouts",
+            "single-faults",
+            "multiple-faults",
+            "many-partitions",
+            "sticky-1k",
+            "sticky-100k");
+
+    private PromiseCheck() {}
+
+    public static void main(String[] arguments) throws Exception {
+        long seed = 1;
+        int basePort = 21_000;
+        List<String> names = new ArrayList<>();
+        for (Iterator<String> iterator = List.of(arguments).iterator(); iterator.hasNext(); ) {
+            String argument = iterator.next();
+            if (argument.equals("--seed") && iterator.hasNext()) {
+                seed = Long.parseLong(iterator.next());
+            } else if (argument.equals("--base-port") && iterator.hasNext()) {
+                basePort = Integer.parseInt(iterator.next());
+            } else if (SCENARIO_NAMES.contains(argument)) {
+                names.add(argument);
+            } else {
+                System.err.println("usage: run [--seed N] [--base-port P] [SCENARIO...]; scenarios: " + SCENARIO_NAMES);
+                System.exit(2);
+            }
+        }
+        boolean hasPassed = true;
+        for (String name : names.isEmpty() ? SCENARIO_NAMES : names) {
+            hasPassed &= runScenario(name, seed, basePort);
+        }
+        System.exit(hasPassed ? 0 : 1);
+    }
+
+    private static boolean runScenario(String name, long seed, int basePort) throws Exception {
+        Path directory = Files.createTempDirectory("promise-check-");
+        Report.printLine("scenario %s, seed %d, in %s", name, seed, directory);
+        Random random = new Random(new Random(seed).nextLong() + name.hashCode());
+        Report report = new Report();
+        try {
+            createScenario(name, random).runChecks(directory, basePort, random, report);
+        } catch (Exception exception) {
+            exception.printStackTrace();
+            report.checkPromise("the scenario completes", false, exception::toString);
+        }
+        report.printSummary();
+        if (report.hasViolations()) {
+            Report.printLine("FAILED %s; the node logs are kept in %s", name, directory);
+            return false;
+        }
+        PathUtils.deleteDirectory(directory);
+        Report.printLine("PASSED %s", name);
+        return true;
+    }
+
+    private static Scenario createScenario(String name, Random random) {
+        int partitionCount = List.of(1, 2, 6, 7, 12).get(random.nextInt(5));
+        Traffic irregular = new Traffic(4_000, 3, false, true, false);
+        List<Fault> logFailovers = List.of(
+                new Fault(Target.LOG_LEADER, Action.KILL, 3_000),
+                new Fault(Target.LOG_LEADER, Action.PAUSE, 4_000),
+                new Fault(Target.LOG_LEADER, Action.PAUSE, random.nextInt(200, 1_500)));
+        return switch (name) {
+            case "commands" -> new CommandScenario();
+            case "producer-pause" ->
+                new LoadScenario(Workload.createRandom(random, partitionCount, irregular), 6, List.of());
+            case "log-failover" -> new LoadScenario(Workload.createRandom(random, 7, irregular), 0, logFailovers);
+            case "stock-timeouts" ->
+                new LoadScenario(
+                        Workload.createRandom(random, 6, new Traffic(4_000, 3, false, false, true)),
+                        0,
+                        List.of(
+                                logFailovers.get(0),
+                                new Fault(Target.LOG_LEADER, Action.PAUSE, 40_000),
+                                logFailovers.get(1)));
+            case "single-faults" ->
+                new LoadScenario(
+                        Workload.createRandom(random, partitionCount, irregular),
+                        0,
+                        createFaults(random, Target.WORKER, Target.LOG_LEADER, Target.COORDINATOR_LEADER));
+            case "multiple-faults" ->
+                new LoadScenario(
+                        Workload.createRandom(random, partitionCount, irregular),
+                        0,
+                        createFaults(
+                                        random,
+                                        Target.ONE_OF_EACH,
+                                        Target.TWO_LOG_NODES,
+                                        Target.ALL_WORKERS,
+                                        Target.ALL_COORDINATORS,
+                                        Target.WHOLE_CLUSTER)
+                                .subList(0, 8));
+            case "many-partitions" ->
+                new LoadScenario(
+                        Workload.createRandom(random, 150, new Traffic(24_000, 2, false, true, false)),
+                        2,
+                        logFailovers);
+            case "sticky-1k", "sticky-100k" -> {
+                Traffic sticky = new Traffic(name.equals("sticky-1k") ? 1_000 : 100_000, 2, true, false, true);
+                yield new LoadScenario(Workload.createRandom(random, 12, sticky), 0, List.of());
+            }
+            default -> throw new IllegalArgumentException(name);
+        };
+    }
+
+    /** Returns each action on each target, in random order. */
+    private static List<Fault> createFaults(Random random, Target... targets) {
+        List<Fault> faults = new ArrayList<>();
+        for (Target target : targets) {
+            for (Action action : Action.values()) {
+                faults.add(new Fault(target, action, random.nextInt(200, 5_000)));
+            }
+        }
+        Collections.shuffle(faults, random);
+        return faults;
+    }
+}

@@ -1,0 +1,115 @@
+package promisecheck;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** The job and the traffic of one scenario. A {@code retentionMs} of 0 means no deduplication. */
+record Workload(
+        boolean isJson,
+        IdType idType,
+        int partitionCount,
+        int parallelism,
+        long outOfOrdernessMs,
+        long retentionMs,
+        List<Window> windows,
+        Traffic traffic) {
+    static final String JOB_NAME = "audit";
+    static final String INPUT_TOPIC = "audit.in";
+    static final String UNIQUE_TOPIC = "audit.unique";
+    static final String EXCEPTION_TOPIC = "audit.exceptions";
+    static final long CLOCK_SKEW_MS = 3_000;
+    static final long PRODUCER_TIMEOUT_MS = 2_000;
+
+    enum IdType {
+        FIXED,
+        STRING,
+        LONG
+    }
+
+    record Window(String keyField, List<Long> sizesMs, long slideMs, boolean isEveryWindow) {
+        String getTopic() {
+            return "audit.by-" + keyField;
+        }
+
+        long getLargestSizeMs() {
+            return sizesMs.get(sizesMs.size() - 1);
+        }
+    }
+
+    /** {@code hasStockTimeouts} selects the default request timeout of 30 s and a buffer that fills within it. */
+    record Traffic(
+            int eventsPerSecond, int producerCount, boolean isSticky, boolean isIrregular, boolean hasStockTimeouts) {}
+
+    static Workload createRandom(Random random, int partitionCount, Traffic traffic) {
+        long accountSlideMs = List.of(1L, 7L, 50L).get(random.nextInt(3));
+        long terminalSlideMs = List.of(130L, 250L, 1_000L).get(random.nextInt(3));
+        List<Window> windows = List.of(
+                new Window("account", List.of(accountSlideMs, 30 * accountSlideMs, 3_500L), accountSlideMs, false),
+                new Window("terminal", List.of(terminalSlideMs, 4 * terminalSlideMs), terminalSlideMs, true));
+        return new Workload(
+                random.nextBoolean(),
+                IdType.values()[random.nextInt(IdType.values().length)],
+                partitionCount,
+                random.nextInt(2, 6),
+                traffic.isSticky() ? 50 : random.nextInt(40, 120),
+                random.nextInt(4) == 0 ? 0 : random.nextInt(2_000, 6_000),
+                windows,
+                traffic);
+    }
+
+    boolean hasDeduplication() {
+        return retentionMs > 0;
+    }
+
+    long getLargestSizeMs() {
+        return windows.stream().mapToLong(Window::getLargestSizeMs).max().orElseThrow();
+    }
+
+    long getExpiryMs() {
+        return hasDeduplication() ? retentionMs : getLargestSizeMs();
+    }
+
+    int getSlotCount() {
+        return parallelism * (1 + windows.size() + (hasDeduplication() ? 1 : 0));
+    }
+
+    List<String> listOutputTopics() {
+        List<String> topics = new ArrayList<>(List.of(EXCEPTION_TOPIC));
+        windows.forEach(window -> topics.add(window.getTopic()));
+        if (hasDeduplication()) {
+            topics.add(UNIQUE_TOPIC);
+        }
+        return topics;
+    }
+
+    String formatJobFile() {
+        StringBuilder text = new StringBuilder("""
+                name: %s
+                parallelism: %d
+                source: {topic: %s, format: %s, event_time: when, max_out_of_orderness: %dms, max_clock_skew: %dms}
+                exceptions: {output: %s}
+                """.formatted(
+                        JOB_NAME,
+                        parallelism,
+                        INPUT_TOPIC,
+                        isJson ? "json" : "avro, schema: event.avsc",
+                        outOfOrdernessMs,
+                        CLOCK_SKEW_MS,
+                        EXCEPTION_TOPIC));
+        if (hasDeduplication()) {
+            text.append("deduplicate: {key: ref, retention: %dms, output: %s}\n".formatted(retentionMs, UNIQUE_TOPIC));
+        }
+        text.append("windows:\n");
+        for (Window window : windows) {
+            text.append("  - {key: %s, sizes: %s, slide: %dms, emit: %s, output: %s}\n"
+                    .formatted(
+                            window.keyField(),
+                            window.sizesMs().stream().map(size -> size + "ms").toList(),
+                            window.slideMs(),
+                            window.isEveryWindow() ? "every_window" : "on_event",
+                            window.getTopic()));
+        }
+        return text.toString();
+    }
+}
