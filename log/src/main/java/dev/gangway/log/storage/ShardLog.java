@@ -27,7 +27,7 @@ public final class ShardLog {
     private final ByteBufAllocator allocator;
     private final ShardFiles files;
     private final Listener listener;
-    private final TailCache cache = new TailCache();
+    private final TailCache cache;
     private final NavigableSet<Long> segmentBases = new TreeSet<>();
     private long endPosition;
     private long syncedPosition;
@@ -48,6 +48,7 @@ public final class ShardLog {
     public ShardLog(Environment environment, ShardFiles files, Listener listener) {
         loop = environment.loop();
         allocator = environment.network().getAllocator();
+        cache = new TailCache(allocator);
         this.files = files;
         this.listener = listener;
     }

@@ -1,92 +1,116 @@
 package dev.gangway.log.storage;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The newest entries of a shard's log, consecutive and in a ring buffer. */
+/**
+ * The newest entries of a shard's log, in consecutive chunks of whole entries. Small entries are copied into shared
+ * chunks, so writing, replicating and evicting them takes one buffer per chunk rather than one per entry.
+ */
 final class TailCache {
-    /** Approximate heap and allocator cost of one entry, so that small entries cannot exceed the limit. */
-    private static final int ENTRY_OVERHEAD_BYTES = 160;
+    private static final int MIN_CHUNK_BYTES = 4 << 10;
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-    private ByteBuf[] entries = new ByteBuf[64];
-    private long[] positions = new long[64];
-    private int head;
-    private int entryCount;
+    /** An entry of this size becomes a chunk without a copy. */
+    private static final int LARGE_ENTRY_BYTES = 32 << 10;
+
+    private final ByteBufAllocator allocator;
+    private final NavigableMap<Long, ByteBuf> chunksByPosition = new TreeMap<>();
+
+    /** The last chunk, if more entries may be copied into it. Views of its earlier bytes stay valid. */
+    private @Nullable ByteBuf openChunk;
+
+    private long startPosition;
     private long sizeBytes;
+
+    TailCache(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
 
     /** Takes ownership of {@code entry}. */
     void add(ByteBuf entry, long position) {
-        if (entryCount == entries.length) {
-            growRing();
+        int entryBytes = entry.readableBytes();
+        ByteBuf chunk = openChunk;
+        if (chunk == null || chunk.writableBytes() < entryBytes) {
+            if (entryBytes >= LARGE_ENTRY_BYTES) {
+                openChunk = null;
+                addChunk(entry, position);
+                return;
+            }
+            // Chunks grow with the cache, so a quiet shard or a follower holds little.
+            long capacity = Math.max(MIN_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, sizeBytes));
+            chunk = allocator.buffer((int) Math.max(capacity, entryBytes));
+            openChunk = chunk;
+            addChunk(chunk, position);
         }
-        int slot = toSlot(entryCount++);
-        entries[slot] = entry;
-        positions[slot] = position;
-        sizeBytes += entry.readableBytes() + ENTRY_OVERHEAD_BYTES;
+        chunk.writeBytes(entry);
+        entry.release();
     }
 
-    private void growRing() {
-        ByteBuf[] grownEntries = new ByteBuf[entryCount * 2];
-        long[] grownPositions = new long[entryCount * 2];
-        for (int index = 0; index < entryCount; index++) {
-            grownEntries[index] = entries[toSlot(index)];
-            grownPositions[index] = positions[toSlot(index)];
+    private void addChunk(ByteBuf chunk, long position) {
+        if (chunksByPosition.isEmpty()) {
+            startPosition = position;
         }
-        entries = grownEntries;
-        positions = grownPositions;
-        head = 0;
+        chunksByPosition.put(position, chunk);
+        sizeBytes += chunk.capacity();
     }
 
-    /** Releases the oldest entries that start before {@code limitPosition} until at most {@code maxBytes} remain. */
+    /** Releases the oldest chunks that end at or before {@code limitPosition} until at most {@code maxBytes} remain. */
     void evict(long limitPosition, long maxBytes) {
-        while (entryCount > 0 && sizeBytes > maxBytes && positions[head] < limitPosition) {
-            sizeBytes -= entries[head].readableBytes() + ENTRY_OVERHEAD_BYTES;
-            entries[head].release();
-            entries[head] = Unpooled.EMPTY_BUFFER;
-            head = toSlot(1);
-            entryCount--;
+        while (sizeBytes > maxBytes) {
+            ByteBuf chunk = chunksByPosition.firstEntry().getValue();
+            if (startPosition + chunk.readableBytes() > limitPosition) {
+                return;
+            }
+            chunksByPosition.pollFirstEntry();
+            startPosition += chunk.readableBytes();
+            sizeBytes -= chunk.capacity();
+            chunk.release();
+            if (chunksByPosition.isEmpty()) {
+                openChunk = null;
+            }
         }
     }
 
     boolean contains(long position) {
-        return entryCount > 0 && position >= positions[head];
+        return !chunksByPosition.isEmpty() && position >= startPosition;
     }
 
     /** Retained views of the entries that start in [position, limit); empty if no entry starts at {@code position}. */
     List<ByteBuf> retainEntries(long position, long limit) {
-        List<ByteBuf> result = new ArrayList<>();
-        int index = findIndex(position);
-        if (positions[toSlot(index)] == position) {
-            for (; index < entryCount && positions[toSlot(index)] < limit; index++) {
-                result.add(entries[toSlot(index)].retainedSlice());
+        List<ByteBuf> views = new ArrayList<>();
+        long nextPosition = position;
+        while (nextPosition < limit) {
+            Map.Entry<Long, ByteBuf> chunk = findChunk(nextPosition);
+            ByteBuf bytes = chunk.getValue();
+            int start = (int) (nextPosition - chunk.getKey());
+            if (Entries.peekPosition(bytes.slice(start, bytes.writerIndex() - start)) != nextPosition) {
+                break;
             }
+            int end = chunk.getKey() + bytes.writerIndex() <= limit ? bytes.writerIndex() : start;
+            while (end < bytes.writerIndex() && chunk.getKey() + end < limit) {
+                end += bytes.getInt(end);
+            }
+            views.add(bytes.retainedSlice(start, end - start));
+            nextPosition = chunk.getKey() + end;
         }
-        return result;
+        return views;
     }
 
     /** Copies a range that lies within one entry. */
     void copyRange(long position, int length, ByteBuf output) {
-        int slot = toSlot(findIndex(position));
-        output.writeBytes(entries[slot], (int) (position - positions[slot]), length);
+        Map.Entry<Long, ByteBuf> chunk = findChunk(position);
+        output.writeBytes(chunk.getValue(), (int) (position - chunk.getKey()), length);
     }
 
-    private int findIndex(long position) {
-        int low = 0;
-        int high = entryCount - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            if (positions[toSlot(middle)] <= position) {
-                low = middle;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return low;
-    }
-
-    private int toSlot(int index) {
-        return (head + index) & (entries.length - 1);
+    private Map.Entry<Long, ByteBuf> findChunk(long position) {
+        return Objects.requireNonNull(chunksByPosition.floorEntry(position));
     }
 }

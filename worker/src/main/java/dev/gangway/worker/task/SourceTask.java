@@ -191,6 +191,9 @@ final class SourceTask {
         boolean awaitedByBarrier;
         boolean hasBacklog;
 
+        /** The job's watermark at which the pacer last paused every partition. */
+        long pausedWatermark = Long.MIN_VALUE;
+
         ShardFetcher(int shardId) {
             this.shardId = shardId;
         }
@@ -231,7 +234,7 @@ final class SourceTask {
         }
 
         void fetchBacklog() {
-            if (hasBacklog) {
+            if (hasBacklog && pausedWatermark != jobWatermark) {
                 fetch();
             }
         }
@@ -242,6 +245,7 @@ final class SourceTask {
             }
             List<LogRequest.InputPosition> positions =
                     pacer.planFetch(List.copyOf(partitionsByIndex.values()), jobWatermark);
+            pausedWatermark = positions.isEmpty() ? jobWatermark : Long.MIN_VALUE;
             if (!positions.isEmpty()) {
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
