@@ -34,7 +34,7 @@ public final class Coordinator {
     private final MetadataLog log;
     private final MetadataStateMachine stateMachine;
     private final AdminService adminService;
-    private @Nullable Leader leader;
+    private @Nullable LeaderTerm leader;
     private long nextTransferNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
@@ -77,9 +77,9 @@ public final class Coordinator {
         return leader.getAdminService();
     }
 
-    private Leader beginTerm(MetadataStore store) {
+    private LeaderTerm beginTerm(MetadataStore store) {
         LOG.info("Coordinator {} is active", config.nodeId());
-        leader = new Leader(config, environment.loop(), log, store, new Leader.Owner() {
+        leader = new LeaderTerm(config, environment.loop(), log, store, new LeaderTerm.Owner() {
             @Override
             public boolean tryTransferLeadership() {
                 return transferLeadership();
@@ -94,7 +94,7 @@ public final class Coordinator {
     }
 
     private void endTerm() {
-        Leader ended = requireNonNull(leader);
+        LeaderTerm ended = requireNonNull(leader);
         leader = null;
         LOG.info("Coordinator {} is no longer active", config.nodeId());
         ended.getMembership().redirectAll(findLeaderAddress());

@@ -72,11 +72,11 @@ class CoordinatorFailoverTest {
     @Test
     void workerThatDiesWithTheLeaderIsReplacedAfterTheGracePeriod() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
-        String victim = cluster.submitJob("job", 4).workers().get(0);
+        String failedWorkerId = cluster.submitJob("job", 4).workers().get(0);
         cluster.getLeaderHost().kill();
-        cluster.getHost(victim).kill();
+        cluster.getHost(failedWorkerId).kill();
         JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 5);
-        assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly(victim);
+        assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly(failedWorkerId);
     }
 
     @Test

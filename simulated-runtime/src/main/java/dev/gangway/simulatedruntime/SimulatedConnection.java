@@ -49,7 +49,6 @@ final class SimulatedConnection implements Connection {
     @Override
     public void send(ByteBuf frame) {
         if (open && !failed && process.isRunning()) {
-            network.countSentFrame();
             enqueueSegment(ByteBufUtil.getBytes(frame));
         }
         frame.release();

@@ -38,7 +38,6 @@ public final class SimulatedNetwork {
     private Latency latency = new Latency(50_000, 500_000);
     private double lossProbability;
     private int socketBufferBytes = 1 << 20;
-    private long sentFrameCount;
 
     record Binding(ProcessNetwork owner, Function<Connection, Connection.Listener> acceptor) {}
 
@@ -119,10 +118,6 @@ public final class SimulatedNetwork {
         hostsByName.values().forEach(peer -> resetConnections(host, peer));
     }
 
-    public long getSentFrameCount() {
-        return sentFrameCount;
-    }
-
     void bind(Address address, Binding binding) {
         if (findLiveBinding(address) != null) {
             throw new IllegalStateException("address=" + address + " is already in use");
@@ -177,10 +172,6 @@ public final class SimulatedNetwork {
         return openConnections.stream()
                 .filter(connection -> connection.getProcess().equals(process))
                 .toList();
-    }
-
-    void countSentFrame() {
-        sentFrameCount++;
     }
 
     int getSocketBufferBytes() {

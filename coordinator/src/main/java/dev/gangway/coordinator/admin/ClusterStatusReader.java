@@ -210,7 +210,7 @@ final class ClusterStatusReader {
         List<ShardInfo> shards = store.getCommitted().getShards().stream()
                 .filter(shard -> shard.replicas().contains(node.id()))
                 .toList();
-        String obstacle = findObstacleToStop(node, shards);
+        String unsafeReason = explainWhyUnsafeToStop(node, shards);
         boolean recovering = shards.stream().anyMatch(shard -> !health.isHealthy(shard, node.id()));
         return new NodeStatus(
                 node.id(),
@@ -219,8 +219,8 @@ final class ClusterStatusReader {
                 findState(node.id(), node.mode(), session, recovering),
                 session != null,
                 false,
-                obstacle == null,
-                node.mode() == NodeMode.ACTIVE ? describeExclusion(node.id()) : obstacle,
+                unsafeReason == null,
+                node.mode() == NodeMode.ACTIVE ? describeExclusion(node.id()) : unsafeReason,
                 0,
                 0,
                 0,
@@ -234,7 +234,7 @@ final class ClusterStatusReader {
                 session == null ? 0 : session.getClockOffsetMs());
     }
 
-    private @Nullable String findObstacleToStop(LogNodeRecord node, List<ShardInfo> shards) {
+    private @Nullable String explainWhyUnsafeToStop(LogNodeRecord node, List<ShardInfo> shards) {
         for (ShardInfo shard : shards) {
             if (!health.hasMajorityWithout(shard, node.id())) {
                 return "shard " + shard.id() + " has no healthy majority without it";

@@ -47,10 +47,10 @@ final class JobOperations {
     /** Admission: the topics, the job and all of its slots are one command. */
     void submitJob(Transaction transaction, JobSpec spec) {
         Metadata metadata = transaction.getMetadata();
-        Job namesake = metadata.findJob(spec.name());
-        if (namesake != null && !namesake.state().hasEnded()) {
+        Job existing = metadata.findJob(spec.name());
+        if (existing != null && !existing.state().hasEnded()) {
             throw new AdminException(
-                    Kind.CONFLICT, "job name " + spec.name() + " is in use by a job that is " + namesake.state());
+                    Kind.CONFLICT, "job name " + spec.name() + " is in use by a job that is " + existing.state());
         }
         long jobId = metadata.getNextJobId();
         JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec);

@@ -40,7 +40,7 @@ final class Incarnation implements AutoCloseable {
     private final String id = UUID.randomUUID().toString();
     private final ClientId clientId = ClientId.randomId();
     private final ConsensusConfig config;
-    private final ReplicaStore store;
+    private final ReplicaDirectory store;
     private final StateMachineRelay relay;
     private final AtomicBoolean forced;
     private final StoredLog storedLog;
@@ -52,7 +52,7 @@ final class Incarnation implements AutoCloseable {
     private volatile RaftServer.@Nullable Division division;
     private long nextCallId;
 
-    Incarnation(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay, AtomicBoolean forced)
+    Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, AtomicBoolean forced)
             throws IOException {
         this.config = config;
         this.store = store;
@@ -114,7 +114,7 @@ final class Incarnation implements AutoCloseable {
         startDivision(newGroup, newGroup.founders());
     }
 
-    void acceptFounding(GroupIdentity newGroup, PeerMonitor monitor, String sourceNodeId) throws IOException {
+    void acceptFounding(GroupIdentity newGroup, PeerStatusPoller monitor, String sourceNodeId) throws IOException {
         // The incarnation stops being unused before it fetches anything; RecoveryPolicy relies on that.
         group = newGroup;
         initialSnapshot = monitor.fetchInitialSnapshot(sourceNodeId, newGroup);

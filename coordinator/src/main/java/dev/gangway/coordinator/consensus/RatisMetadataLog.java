@@ -30,7 +30,7 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
 
     private final ConsensusConfig config;
     private final EventLoop loop;
-    private final ReplicaStore store;
+    private final ReplicaDirectory store;
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile @Nullable StateMachineRelay relay;
     private volatile @Nullable ReplicaSupervisor supervisor;
@@ -46,7 +46,7 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
         this.config = config;
         this.loop = loop;
         try {
-            store = new ReplicaStore(config.dataDirectory());
+            store = new ReplicaDirectory(config.dataDirectory());
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

@@ -25,11 +25,11 @@ final class ReplicaSupervisor implements AutoCloseable {
     private static final long FORCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final ConsensusConfig config;
-    private final ReplicaStore store;
+    private final ReplicaDirectory store;
     private final StateMachineRelay relay;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "consensus-supervisor"), new ThreadPoolExecutor.DiscardPolicy());
-    private final PeerMonitor monitor;
+    private final PeerStatusPoller monitor;
     private final AtomicBoolean forced = new AtomicBoolean();
     private long forcedNs;
     private @Nullable Running running;
@@ -37,16 +37,16 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile @Nullable String recoveryStatus = "starting";
     private volatile List<String> healthyReplicas = List.of();
 
-    private record Running(Incarnation incarnation, RecoveryPolicy policy, VoterDuties duties) {}
+    private record Running(Incarnation incarnation, RecoveryPolicy policy, VoterMaintenance maintenance) {}
 
     /** Binds the consensus port. */
-    ReplicaSupervisor(ConsensusConfig config, ReplicaStore store, StateMachineRelay relay) throws IOException {
+    ReplicaSupervisor(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay) throws IOException {
         this.config = config;
         this.store = store;
         this.relay = relay;
         Incarnation first = new Incarnation(config, store, relay, forced);
-        monitor = new PeerMonitor(config, thread, this::advance);
-        running = new Running(first, new RecoveryPolicy(config), new VoterDuties(first, monitor));
+        monitor = new PeerStatusPoller(config, thread, this::advance);
+        running = new Running(first, new RecoveryPolicy(config), new VoterMaintenance(first, monitor));
         var unused = thread.scheduleWithFixedDelay(
                 () -> {
                     monitor.pollPeers();
@@ -65,7 +65,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             if (running == null && System.nanoTime() - restartNs >= 0) {
                 monitor.resetObservations();
                 Incarnation next = new Incarnation(config, store, relay, forced);
-                running = new Running(next, new RecoveryPolicy(config), new VoterDuties(next, monitor));
+                running = new Running(next, new RecoveryPolicy(config), new VoterMaintenance(next, monitor));
             }
             if (running != null) {
                 advanceIncarnation(running);
@@ -113,11 +113,11 @@ final class ReplicaSupervisor implements AutoCloseable {
             current.incarnation().deleteEarlierIncarnations();
             recoveryStatus = null;
         }
-        healthyReplicas = Stream.concat(Stream.of(self), current.duties().findHealthyPeers(self).stream())
+        healthyReplicas = Stream.concat(Stream.of(self), current.maintenance().findHealthyPeers(self).stream())
                 .map(ReplicaStatus::findNodeId)
                 .sorted()
                 .toList();
-        current.duties().performDuties(self);
+        current.maintenance().runMaintenance(self);
     }
 
     private boolean hasLeader(Incarnation incarnation) {
@@ -166,7 +166,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         thread.execute(() -> {
             try {
                 if (running != null) {
-                    running.duties().transferLeadership(running.incarnation().getStatus());
+                    running.maintenance()
+                            .transferLeadership(running.incarnation().getStatus());
                 }
             } catch (IOException e) {
                 LOG.info("The leadership transfer failed: {}", e.toString());

@@ -59,7 +59,7 @@ final class StoredLogReader {
     }
 
     private void readSnapshot() throws IOException {
-        Optional<File> newest = ReplicaStore.listDirectory(groupDirectory.resolve("sm")).stream()
+        Optional<File> newest = ReplicaDirectory.listDirectory(groupDirectory.resolve("sm")).stream()
                 .map(Path::toFile)
                 .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
                         .matcher(file.getName())
@@ -72,7 +72,7 @@ final class StoredLogReader {
     }
 
     private void readSegments() throws IOException {
-        List<LogSegmentPath> segments = ReplicaStore.listDirectory(groupDirectory.resolve("current")).stream()
+        List<LogSegmentPath> segments = ReplicaDirectory.listDirectory(groupDirectory.resolve("current")).stream()
                 .filter(path -> path.toFile().length() > 0)
                 .map(LogSegmentPath::matchLogSegment)
                 .filter(Objects::nonNull)

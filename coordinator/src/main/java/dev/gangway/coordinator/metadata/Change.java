@@ -74,7 +74,7 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             Job job = metadata.findJob(jobId);
-            metadata.putJob(job == null ? Job.create(jobId, definition, timeMs) : job.redefine(definition));
+            metadata.putJob(job == null ? Job.create(jobId, definition, timeMs) : job.replaceDefinition(definition));
         }
     }
 
@@ -140,7 +140,7 @@ public sealed interface Change {
     }
 
     /** Replaces the offsets of the partitions that {@code update} lists. */
-    record CommitOffsets(ConsumerGroup update) implements Change {
+    record CommitOffsets(GroupOffsets update) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.commitOffsets(update);

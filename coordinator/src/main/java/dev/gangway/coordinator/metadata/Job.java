@@ -104,7 +104,7 @@ public record Job(
                 id, attempt.number(), attempt.baseEpoch(), committed().epoch());
     }
 
-    Job redefine(JobDefinition newDefinition) {
+    Job replaceDefinition(JobDefinition newDefinition) {
         CommittedEpoch old = committed();
         List<EmitPosition> positions = old.emitPositions().stream()
                 .filter(position -> newDefinition.findStage(position.stageId()) != null)

@@ -27,7 +27,7 @@ public final class Metadata {
     private final Map<Integer, ShardInfo> shards = new TreeMap<>();
     private final Map<Integer, Topic> topics = new TreeMap<>();
     private final Map<Long, Job> jobs = new TreeMap<>();
-    private final Map<String, ConsumerGroup> consumerGroups = new TreeMap<>();
+    private final Map<String, GroupOffsets> consumerGroups = new TreeMap<>();
     private final GroupMemberships groupMemberships = new GroupMemberships();
     private final Set<String> requestIds = new LinkedHashSet<>();
     private @Nullable String clusterId;
@@ -145,7 +145,7 @@ public final class Metadata {
         return Collections.unmodifiableCollection(jobs.values());
     }
 
-    public Collection<ConsumerGroup> getConsumerGroups() {
+    public Collection<GroupOffsets> getConsumerGroups() {
         return Collections.unmodifiableCollection(consumerGroups.values());
     }
 
@@ -207,7 +207,7 @@ public final class Metadata {
         return newest;
     }
 
-    public @Nullable ConsumerGroup findConsumerGroup(String name) {
+    public @Nullable GroupOffsets findConsumerGroup(String name) {
         return consumerGroups.get(name);
     }
 
@@ -289,9 +289,9 @@ public final class Metadata {
         return ++lastAttempt;
     }
 
-    void commitOffsets(ConsumerGroup update) {
-        ConsumerGroup current =
-                consumerGroups.getOrDefault(update.name(), new ConsumerGroup(update.name(), 0, List.of()));
+    void commitOffsets(GroupOffsets update) {
+        GroupOffsets current =
+                consumerGroups.getOrDefault(update.name(), new GroupOffsets(update.name(), 0, List.of()));
         consumerGroups.put(update.name(), current.merge(update));
     }
 

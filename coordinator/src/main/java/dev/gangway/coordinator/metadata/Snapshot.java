@@ -21,6 +21,6 @@ record Snapshot(
         List<ShardInfo> shards,
         List<Topic> topics,
         List<Job> jobs,
-        List<ConsumerGroup> consumerGroups,
+        List<GroupOffsets> consumerGroups,
         Map<String, GroupMembership> groupMemberships,
         List<String> requestIds) {}

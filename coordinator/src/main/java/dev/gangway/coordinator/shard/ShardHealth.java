@@ -16,10 +16,6 @@ public final class ShardHealth {
         this.membership = membership;
     }
 
-    public static int computeMajority(ShardInfo shard) {
-        return shard.replicas().size() / 2 + 1;
-    }
-
     /** Null if the node is not alive or has not reported the shard. */
     public @Nullable ShardReport findReport(ShardInfo shard, String nodeId) {
         LogSession session = membership.findLiveLogNode(nodeId);
@@ -43,7 +39,7 @@ public final class ShardHealth {
         ShardReport report = findServingReport(shard);
         return report != null
                 && (report.stalledMs() < ShardLeaderSupervisor.STALLED_OPERATION_MS
-                        || listHealthyReplicas(shard).size() >= computeMajority(shard));
+                        || listHealthyReplicas(shard).size() >= shard.countMajority());
     }
 
     /** Whether the replica is alive and has lost no data. */
@@ -69,7 +65,7 @@ public final class ShardHealth {
         long currentCount = shard.replicas().stream()
                 .filter(replica -> !replica.equals(nodeId) && isCurrent(shard, replica))
                 .count();
-        return isServing(shard) && currentCount >= computeMajority(shard);
+        return isServing(shard) && currentCount >= shard.countMajority();
     }
 
     public boolean isFullyReplicated(ShardInfo shard) {

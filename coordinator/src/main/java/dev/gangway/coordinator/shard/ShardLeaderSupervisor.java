@@ -115,7 +115,7 @@ public final class ShardLeaderSupervisor {
             return idleMs >= STALLED_OPERATION_MS ? listLiveReplicas(shard, healthyFollower) : List.of();
         }
         boolean serving = health.isServing(shard);
-        if (health.listHealthyReplicas(shard).size() < ShardHealth.computeMajority(shard)) {
+        if (health.listHealthyReplicas(shard).size() < shard.countMajority()) {
             times.lastWorkingMs = clock.getTimeMs();
         } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
             // Only an outlier is replaced: its successor has not been slow during the stall.
@@ -184,7 +184,7 @@ public final class ShardLeaderSupervisor {
 
     /** Best first. A job's output and changelog shards with equal replicas stay together, to share a worker's write. */
     private Comparator<LogSession> rankCandidates(ShardInfo shard, Collection<ShardInfo> shards) {
-        Predicate<ShardInfo> twin = other -> other.jobId() == shard.jobId()
+        Predicate<ShardInfo> isPairedShard = other -> other.jobId() == shard.jobId()
                 && other.kind() != shard.kind()
                 && other.replicas().equals(shard.replicas());
         return Comparator.comparing((LogSession node) -> !health.isHealthy(shard, node.getNodeId()))
@@ -192,7 +192,7 @@ public final class ShardLeaderSupervisor {
                 .thenComparingLong(node -> node.getHeartbeat().unreachablePeers().stream()
                         .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
                         .count())
-                .thenComparing(node -> countLedShards(shards, node, twin) == 0)
+                .thenComparing(node -> countLedShards(shards, node, isPairedShard) == 0)
                 .thenComparingLong(node -> countLedShards(shards, node, other -> true));
     }
 

@@ -3,7 +3,7 @@ package dev.gangway.coordinator.topic;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
-import dev.gangway.coordinator.metadata.ConsumerGroup;
+import dev.gangway.coordinator.metadata.GroupOffsets;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -117,9 +117,9 @@ public final class KafkaRequestHandler {
         if (request.offsets().isEmpty()) {
             return List.of();
         }
-        ConsumerGroup update = new ConsumerGroup(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
+        GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
         List<Change> changes = new ArrayList<>();
-        ConsumerGroup current = store.getProposed().findConsumerGroup(update.name());
+        GroupOffsets current = store.getProposed().findConsumerGroup(update.name());
         if (current == null || estimateBytes(current.merge(update)) > estimateBytes(current)) {
             changes.addAll(expireGroups(update, current == null));
         }
@@ -128,15 +128,15 @@ public final class KafkaRequestHandler {
     }
 
     /** Returns the deletions that keep the offsets within their limits. */
-    private List<Change> expireGroups(ConsumerGroup update, boolean newGroup) {
-        Collection<ConsumerGroup> groups = store.getProposed().getConsumerGroups();
+    private List<Change> expireGroups(GroupOffsets update, boolean newGroup) {
+        Collection<GroupOffsets> groups = store.getProposed().getConsumerGroups();
         int groupCount = groups.size() + (newGroup ? 1 : 0);
         long byteCount = estimateBytes(update)
                 + groups.stream().mapToLong(KafkaRequestHandler::estimateBytes).sum();
-        Iterator<ConsumerGroup> expired = groups.stream()
+        Iterator<GroupOffsets> expired = groups.stream()
                 .filter(group -> update.commitTimeMs() - group.commitTimeMs() > GROUP_RETENTION_MS
                         && !group.name().equals(update.name()))
-                .sorted(Comparator.comparingLong(ConsumerGroup::commitTimeMs))
+                .sorted(Comparator.comparingLong(GroupOffsets::commitTimeMs))
                 .iterator();
         List<Change> deletions = new ArrayList<>();
         while (groupCount > MAX_GROUP_COUNT || byteCount > MAX_OFFSET_BYTES) {
@@ -146,7 +146,7 @@ public final class KafkaRequestHandler {
                         "consumer offsets are limited to " + MAX_GROUP_COUNT + " groups and " + MAX_OFFSET_BYTES
                                 + " bytes");
             }
-            ConsumerGroup group = expired.next();
+            GroupOffsets group = expired.next();
             deletions.add(new Change.DeleteConsumerGroup(group.name()));
             groupCount--;
             byteCount -= estimateBytes(group);
@@ -154,7 +154,7 @@ public final class KafkaRequestHandler {
         return deletions;
     }
 
-    private static long estimateBytes(ConsumerGroup group) {
+    private static long estimateBytes(GroupOffsets group) {
         return group.offsets().stream()
                 .mapToLong(offset -> BYTES_PER_OFFSET + offset.metadata().length())
                 .sum();
@@ -175,7 +175,7 @@ public final class KafkaRequestHandler {
     }
 
     private Reply fetchOffsets(NodeMessage.FetchOffsets request) {
-        ConsumerGroup group = store.getCommitted().findConsumerGroup(request.consumerGroup());
+        GroupOffsets group = store.getCommitted().findConsumerGroup(request.consumerGroup());
         return new Reply(
                 request.requestId(),
                 Reply.Status.OK,

@@ -1,6 +1,6 @@
 package dev.gangway.log.partition;
 
-import dev.gangway.log.storage.Gather;
+import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.log.RecordBatches;
@@ -59,7 +59,7 @@ public final class BatchReader {
             callback.accept(List.of());
             return;
         }
-        Gather<BatchRun> gather = new Gather<>(
+        ResultCollector<BatchRun> collector = new ResultCollector<>(
                 segments.size(), run -> {}, runs -> callback.accept(runs == null ? null : selectBatches(query, runs)));
         for (int runIndex = 0; runIndex < segments.size(); runIndex++) {
             int resultIndex = runIndex;
@@ -68,7 +68,7 @@ public final class BatchReader {
                 if (run == null) {
                     log.reportDamage(segment.getBasePosition());
                 }
-                gather.complete(resultIndex, run);
+                collector.complete(resultIndex, run);
             });
         }
     }

@@ -28,14 +28,14 @@ final class EntryFetcher implements PeerConnection.Listener {
      * failure or timeout, and is released after the callback.
      */
     void fetchEntries(long position, long limit, TermHistory terms, Consumer<ByteBuf> callback) {
-        connection.maintain();
+        connection.maintainConnection();
         request = new Request(position, limit, terms, callback);
         onConnect();
     }
 
     void tick() {
         if (request != null) {
-            connection.maintain();
+            connection.maintainConnection();
         }
     }
 

@@ -58,7 +58,7 @@ final class FollowerLink implements PeerConnection.Listener {
     }
 
     void tick() {
-        connection.maintain();
+        connection.maintainConnection();
         if (Math.min(connection.getSilenceMs(), node.getElapsedMs(keepAliveNs)) >= KEEP_ALIVE_INTERVAL_MS) {
             keepAliveNs = node.getNanoTime();
             connection.send(new PeerMessage.KeepAlive());

@@ -31,7 +31,7 @@ final class FollowerSession {
         if (message instanceof PeerMessage.KeepAlive) {
             send(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
         } else if (store != null && message instanceof PeerMessage.Truncate truncate) {
-            replica.reload(truncate.position());
+            replica.reloadStore(truncate.position());
         } else if (store != null && message instanceof PeerMessage.Replicate replicate) {
             appendEntries(store, payload);
             commitPosition = replicate.commitPosition();

@@ -111,7 +111,7 @@ public final class Leader {
         if (bestPeerId == null) {
             startTerm();
         } else if (ownLog.findRetainedEnd(bestLog) < ownLog.endPosition()) {
-            replica.reload(ownLog.findRetainedEnd(bestLog));
+            replica.reloadStore(ownLog.findRetainedEnd(bestLog));
         } else {
             adoptLog(bestPeerId, bestLog);
         }
@@ -271,7 +271,7 @@ public final class Leader {
         for (FollowerLink link : links) {
             responsiveCount += link.getSilenceMs() < QUORUM_TIMEOUT_MS ? 1 : 0;
         }
-        return isElected() && responsiveCount >= Quorum.getMajority(getShard()) && getStalledMs() < QUORUM_TIMEOUT_MS;
+        return isElected() && responsiveCount >= getShard().countMajority() && getStalledMs() < QUORUM_TIMEOUT_MS;
     }
 
     /** Whether the entries that only memory holds are within their limit. */

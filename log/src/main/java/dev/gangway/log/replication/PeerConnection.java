@@ -38,7 +38,7 @@ final class PeerConnection implements Connection.Listener {
     }
 
     /** Connects or times out; called on every tick. */
-    void maintain() {
+    void maintainConnection() {
         long silenceMs = getSilenceMs();
         long ageMs = node.getElapsedMs(connectNs);
         if (connection != null && Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS) {
@@ -74,7 +74,7 @@ final class PeerConnection implements Connection.Listener {
         return node.getElapsedMs(lastMessageNs);
     }
 
-    /** The next {@link #maintain} connects again. */
+    /** The next {@link #maintainConnection} connects again. */
     void disconnect() {
         if (connection != null) {
             connection.close();

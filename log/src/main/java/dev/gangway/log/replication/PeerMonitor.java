@@ -74,7 +74,7 @@ public final class PeerMonitor {
     }
 
     private void sendPing(Peer peer) {
-        peer.connection.maintain();
+        peer.connection.maintainConnection();
         peer.connection.send(new PeerMessage.Ping(node.getNanoTime()));
     }
 

@@ -15,13 +15,9 @@ final class Quorum {
     /** A replica that has promised the leader's term. */
     record Voter(String nodeId, boolean healthy, long syncedPosition) {}
 
-    static int getMajority(ShardInfo shard) {
-        return shard.replicas().size() / 2 + 1;
-    }
-
     /** Whether {@code voters} are a majority of healthy replicas, or all replicas that are not abandoned. */
     static boolean canElect(ShardInfo shard, List<Voter> voters) {
-        return voters.stream().filter(Voter::healthy).count() >= getMajority(shard)
+        return voters.stream().filter(Voter::healthy).count() >= shard.countMajority()
                 || findMissingReplicas(shard, voters).isEmpty();
     }
 
@@ -36,7 +32,7 @@ final class Quorum {
     static long findSyncedPosition(ShardInfo shard, List<Voter> voters) {
         List<Voter> sorted = new ArrayList<>(voters);
         sorted.sort(Comparator.comparingLong(Voter::syncedPosition).reversed());
-        for (int voterCount = getMajority(shard); voterCount <= sorted.size(); voterCount++) {
+        for (int voterCount = shard.countMajority(); voterCount <= sorted.size(); voterCount++) {
             if (canElect(shard, sorted.subList(0, voterCount))) {
                 return sorted.get(voterCount - 1).syncedPosition;
             }

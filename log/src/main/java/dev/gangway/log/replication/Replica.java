@@ -67,7 +67,7 @@ public final class Replica implements ShardLog.Listener {
 
     public void start() {
         files.setErrorHandler(this::handleDiskError);
-        reload(Long.MAX_VALUE);
+        reloadStore(Long.MAX_VALUE);
     }
 
     public void assign(ShardInfo newShard) {
@@ -81,7 +81,7 @@ public final class Replica implements ShardLog.Listener {
 
     public void tick() {
         if (diskError != null && loader == null && node.getElapsedMs(unloadedNs) >= RETRY_DELAY_MS) {
-            reload(Long.MAX_VALUE);
+            reloadStore(Long.MAX_VALUE);
         }
         if (leader == null) {
             startElection();
@@ -101,7 +101,7 @@ public final class Replica implements ShardLog.Listener {
         if (position >= loadedStore.getCommitPosition() && shard.replicas().size() > 1) {
             LOGGER.warn("Truncating shardId={} at the damaged entry at position={}", shard.id(), position);
             markRecovering();
-            reload(position);
+            reloadStore(position);
         }
     }
 
@@ -157,10 +157,10 @@ public final class Replica implements ShardLog.Listener {
     }
 
     /** Rebuilds the store from the files, without the entries from {@code limit} on. */
-    void reload(long limit) {
+    void reloadStore(long limit) {
         long acknowledgedPosition =
                 store == null ? 0 : Math.min(limit, store.getLog().getSyncedPosition());
-        unload();
+        unloadStore();
         ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, loadedStore -> {
             loader = null;
             diskError = null;
@@ -180,7 +180,7 @@ public final class Replica implements ShardLog.Listener {
         files.drain(() -> newLoader.load(limit));
     }
 
-    private void unload() {
+    private void unloadStore() {
         endTerm();
         if (loader != null) {
             loader.cancel();
@@ -201,14 +201,14 @@ public final class Replica implements ShardLog.Listener {
         }
         diskError = error.toString();
         markRecovering();
-        unload();
+        unloadStore();
         notifyChange();
     }
 
     /** The caller then drains the files. */
     public void close() {
         closeSession();
-        unload();
+        unloadStore();
     }
 
     /** The leader may count the session's promise as a healthy one, so the session ends. */

@@ -5,7 +5,7 @@ import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.partition.StoredBatch;
 import dev.gangway.log.replication.Leader;
-import dev.gangway.log.storage.Gather;
+import dev.gangway.log.storage.ResultCollector;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
@@ -43,13 +43,14 @@ final class InputRequests {
             responder.send(new LogResponse.Input(request.requestId(), List.of()));
             return;
         }
-        Gather<PartitionData> gather = new Gather<>(partitionCount, data -> data.batches.release(), partitions -> {
-            if (partitions == null) {
-                responder.sendReadFailure(request.shardId());
-            } else {
-                sendInput(partitions, responder);
-            }
-        });
+        ResultCollector<PartitionData> collector =
+                new ResultCollector<>(partitionCount, data -> data.batches.release(), partitions -> {
+                    if (partitions == null) {
+                        responder.sendReadFailure(request.shardId());
+                    } else {
+                        sendInput(partitions, responder);
+                    }
+                });
         for (int positionIndex = 0; positionIndex < partitionCount; positionIndex++) {
             int resultIndex = positionIndex;
             readPartition(
@@ -57,7 +58,7 @@ final class InputRequests {
                     request.topicId(),
                     request.positions().get(positionIndex),
                     MAX_RESPONSE_BYTES / partitionCount,
-                    data -> gather.complete(resultIndex, data));
+                    data -> collector.complete(resultIndex, data));
         }
     }
 
@@ -137,25 +138,26 @@ final class InputRequests {
 
     private static void findOffsets(ShardStore store, LogRequest.ResolveOffsets request, Responder responder) {
         long[] endOffsets = new long[request.partitions().length];
-        Gather<List<StoredBatch>> gather = new Gather<>(endOffsets.length, batches -> {}, results -> {
-            if (results == null) {
-                responder.sendReadFailure(request.shardId());
-                return;
-            }
-            long[] offsets = new long[endOffsets.length];
-            Arrays.setAll(
-                    offsets,
-                    index -> results.get(index).isEmpty()
-                            ? endOffsets[index]
-                            : results.get(index).get(0).baseOffset());
-            responder.send(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
-        });
+        ResultCollector<List<StoredBatch>> collector =
+                new ResultCollector<>(endOffsets.length, batches -> {}, results -> {
+                    if (results == null) {
+                        responder.sendReadFailure(request.shardId());
+                        return;
+                    }
+                    long[] offsets = new long[endOffsets.length];
+                    Arrays.setAll(
+                            offsets,
+                            index -> results.get(index).isEmpty()
+                                    ? endOffsets[index]
+                                    : results.get(index).get(0).baseOffset());
+                    responder.send(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
+                });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
             int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partitions()[index]);
             endOffsets[index] = store.getIndex().getEndOffset(slot);
             store.getReader()
-                    .findFirstBatch(slot, request.timestampMs(), batches -> gather.complete(resultIndex, batches));
+                    .findFirstBatch(slot, request.timestampMs(), batches -> collector.complete(resultIndex, batches));
         }
     }
 }

@@ -59,7 +59,7 @@ final class RetentionPolicy {
     }
 
     /** Appends at most one entry, and none while the previous one is uncommitted. */
-    void enforce(Leader leader, long nowMs, long diskLimitBytes) {
+    void enforceRetention(Leader leader, long nowMs, long diskLimitBytes) {
         ShardStore store = leader.getStore();
         ShardIndex index = store.getIndex();
         long endPosition = store.getLog().getEndPosition();

@@ -110,7 +110,7 @@ final class Shard {
         Leader leader = getServingLeader();
         if (leader != null && services.node().getElapsedMs(retentionNs) >= RETENTION_INTERVAL_MS) {
             retentionNs = services.node().getNanoTime();
-            retention.enforce(leader, services.clock().getTimeMs(), updateSpace());
+            retention.enforceRetention(leader, services.clock().getTimeMs(), updateSpace());
         } else if (inputWriter != null) {
             updateSpace();
         }
@@ -120,8 +120,7 @@ final class Shard {
     private long updateSpace() {
         List<SpaceReport> reports = services.collectSpace(getInfo());
         long fullCount = reports.stream().filter(SpaceReport::full).count();
-        hasSpace = fullCount == 0
-                || reports.size() - fullCount > getInfo().replicas().size() / 2;
+        hasSpace = fullCount == 0 || reports.size() - fullCount >= getInfo().countMajority();
         long limitBytes = reports.stream()
                 .mapToLong(
                         getInfo().kind() == TopicKind.INPUT

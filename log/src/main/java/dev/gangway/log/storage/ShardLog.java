@@ -93,7 +93,7 @@ public final class ShardLog {
             syncedPosition = writtenPosition;
             writeEntries();
             listener.onSynced();
-            cache.evict(syncedPosition, cacheLimitBytes);
+            cache.evictEntries(syncedPosition, cacheLimitBytes);
         });
     }
 
@@ -144,7 +144,7 @@ public final class ShardLog {
                     && cache.contains(positions[index]) == cached);
             groupEnds.add(index);
         }
-        Gather<ByteBuf> gather = new Gather<>(
+        ResultCollector<ByteBuf> collector = new ResultCollector<>(
                 groupEnds.size(),
                 ByteBuf::release,
                 parts -> callback.accept(parts == null ? null : Buffers.concatenate(allocator, parts)));
@@ -155,7 +155,7 @@ public final class ShardLog {
             readGroup(
                     Arrays.copyOfRange(positions, from, to),
                     Arrays.copyOfRange(lengths, from, to),
-                    data -> gather.complete(groupIndex, data));
+                    data -> collector.complete(groupIndex, data));
         }
     }
 
@@ -198,12 +198,12 @@ public final class ShardLog {
     /** Drops the entries that are not yet written. The caller then drains the files. */
     public void close() {
         closed = true;
-        cache.evict(Long.MAX_VALUE, 0);
+        cache.evictEntries(Long.MAX_VALUE, 0);
     }
 
     public void setCacheLimitBytes(long limitBytes) {
         cacheLimitBytes = limitBytes;
-        cache.evict(syncedPosition, limitBytes);
+        cache.evictEntries(syncedPosition, limitBytes);
     }
 
     public boolean isCached(long position) {

@@ -63,7 +63,7 @@ final class TailCache {
     }
 
     /** Releases the oldest chunks that end at or before {@code limitPosition} until at most {@code maxBytes} remain. */
-    void evict(long limitPosition, long maxBytes) {
+    void evictEntries(long limitPosition, long maxBytes) {
         while (sizeBytes > maxBytes) {
             ByteBuf chunk = chunksByPosition.firstEntry().getValue();
             if (startPosition + chunk.readableBytes() > limitPosition) {

@@ -234,10 +234,10 @@ class WireProtocolTest {
     }
 
     @Test
-    void garbageHarmsNoOtherConnection() {
-        RawClient bystander = connect();
+    void malformedRequestsAffectNoOtherConnection() {
+        RawClient validClient = connect();
         ApiVersionsResponseData versions =
-                call(bystander, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+                call(validClient, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
         List<ApiMessage> validRequests = createValidRequests();
         assertThat(validRequests).hasSameSizeAs(versions.apiKeys());
         Random random = new Random(1);
@@ -257,7 +257,7 @@ class WireProtocolTest {
             }
         }
         assertThat(closeCount).isGreaterThan(1000);
-        ProduceResponseData response = call(bystander, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
+        ProduceResponseData response = call(validClient, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
         assertThat(response.responses()
                         .iterator()
                         .next()

@@ -23,4 +23,8 @@ public record ShardInfo(
         long leaderIncarnation,
         long leaderEpoch,
         List<Long> foundingIncarnations,
-        List<String> abandonedReplicas) {}
+        List<String> abandonedReplicas) {
+    public int countMajority() {
+        return replicas.size() / 2 + 1;
+    }
+}

@@ -151,7 +151,7 @@ final class DataDirectory {
             trash.unlinkLater(temporaryFile);
             throw e;
         }
-        forget(file);
+        invalidatePath(file);
         syncEntry(file);
     }
 
@@ -161,7 +161,7 @@ final class DataDirectory {
         }
         Path trashPath = Files.notExists(path) ? null : trash.moveIn(path);
         try {
-            forget(path);
+            invalidatePath(path);
             // Also for a missing path, whose removal by an earlier process may not be durable yet.
             if (Files.exists(getParent(path))) {
                 syncDirectory(getParent(path));
@@ -179,7 +179,7 @@ final class DataDirectory {
         lock.close();
     }
 
-    private void forget(Path path) throws IOException {
+    private void invalidatePath(Path path) throws IOException {
         durableDirectories.removeIf(directory -> directory.startsWith(path));
         filesWithFailedSync.removeIf(file -> file.startsWith(path));
         handles.invalidate(path);

@@ -31,7 +31,7 @@ final class MutationQueues {
     }
 
     synchronized void submit(Path path, Runnable action) {
-        enqueue(new Task(path, action, findAncestorDeletions(path)));
+        enqueueTask(new Task(path, action, findAncestorDeletions(path)));
     }
 
     synchronized void submitDeletion(Path path, Runnable action) {
@@ -43,7 +43,7 @@ final class MutationQueues {
         });
         Task task = new Task(path, action, prerequisites);
         deletions.put(path, task);
-        enqueue(task);
+        enqueueTask(task);
     }
 
     private List<Task> findAncestorDeletions(Path path) {
@@ -56,7 +56,7 @@ final class MutationQueues {
         return result;
     }
 
-    private void enqueue(Task task) {
+    private void enqueueTask(Task task) {
         ArrayDeque<Task> queue = queues.computeIfAbsent(task.path.getParent(), key -> new ArrayDeque<>());
         queue.add(task);
         if (queue.size() == 1) {

@@ -90,7 +90,7 @@ final class FrameDecoder {
     private void readBody(ByteBuf input, Consumer<ByteBuf> consumer) {
         if (partialFrame == null) {
             if (input.readableBytes() >= frameLength) {
-                emit(input.readRetainedSlice(frameLength), consumer);
+                emitFrame(input.readRetainedSlice(frameLength), consumer);
                 return;
             }
             partialFrame = allocator.directBuffer(reserveCapacity(input.readableBytes()));
@@ -106,11 +106,11 @@ final class FrameDecoder {
         if (frame.writerIndex() == frameLength) {
             partialFrame = null;
             capacityListener.accept(0);
-            emit(frame, consumer);
+            emitFrame(frame, consumer);
         }
     }
 
-    private void emit(ByteBuf frame, Consumer<ByteBuf> consumer) {
+    private void emitFrame(ByteBuf frame, Consumer<ByteBuf> consumer) {
         prefixByteCount = 0;
         frameLength = 0;
         consumer.accept(frame);

@@ -26,12 +26,12 @@ final class FrameEncoder {
     void add(ByteBuf frame) {
         int length = frame.readableBytes();
         if (length <= MAX_COPIED_FRAME_BYTES) {
-            reserve(Integer.BYTES + length).writeInt(length).writeBytes(frame, frame.readerIndex(), length);
+            reserveBuffer(Integer.BYTES + length).writeInt(length).writeBytes(frame, frame.readerIndex(), length);
             frame.release();
             return;
         }
         boolean followsSmallFrame = sharedBuffer != null && sharedBuffer.isWritable(Integer.BYTES);
-        (followsSmallFrame ? reserve(Integer.BYTES) : addBuffer(Integer.BYTES)).writeInt(length);
+        (followsSmallFrame ? reserveBuffer(Integer.BYTES) : addBuffer(Integer.BYTES)).writeInt(length);
         buffers.add(frame.slice());
         sharedBuffer = null;
     }
@@ -48,7 +48,7 @@ final class FrameEncoder {
         return drained;
     }
 
-    private ByteBuf reserve(int byteCount) {
+    private ByteBuf reserveBuffer(int byteCount) {
         if (sharedBuffer == null) {
             // A lone frame gets a buffer of its own size, so a slow peer's queue holds little more than pendingBytes.
             sharedBuffer = addBuffer(byteCount);

@@ -65,20 +65,12 @@ public final class TlsCredentials {
         return roles;
     }
 
-    /** For a port that clients use. The caller must require a client certificate, and check its roles. */
-    public SSLContext createServerContext() {
-        return createContext(getTrustManager());
-    }
-
     /** For a connection to a node. */
     public SSLContext createClientContext() {
-        return createContext(getNodeTrustManager());
-    }
 
-    private SSLContext createContext(TrustManager peerTrustManager) {
         try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(new KeyManager[] {keyManager}, new TrustManager[] {peerTrustManager}, null);
+            context.init(new KeyManager[] {keyManager}, new TrustManager[] {getNodeTrustManager()}, null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JVM does not support TLS", e);

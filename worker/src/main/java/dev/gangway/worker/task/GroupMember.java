@@ -56,7 +56,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     private final EpochAppender appender;
     private final ChangelogFetcher changelog;
     private final EpochStopwatch stopwatch;
-    private final EpochLedger ledger;
+    private final EpochTracker epochs;
     private final SourceTask source;
     private final DeduplicateTask deduplicate;
     private final WindowTask windows;
@@ -101,7 +101,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
         committedWatermark = deployment.base().watermark();
         stopwatch = new EpochStopwatch(services.loop());
-        ledger = new EpochLedger(deployment, memberIndex, stopwatch);
+        epochs = new EpochTracker(deployment, memberIndex, stopwatch);
         source = new SourceTask(this, stopwatch, budget);
         deduplicate = new DeduplicateTask(this, changelog, replicas);
         windows = new WindowTask(this, changelog, replicas);
@@ -121,11 +121,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         if (state != State.RUNNING) {
             return;
         }
-        if (source.getClosedEpoch() == ledger.getReportedEpoch()) {
+        if (source.getClosedEpoch() == epochs.getReportedEpoch()) {
             lastProgressNs = services.loop().getNanoTime();
         }
         source.closeEpoch(epoch);
-        NodeMessage.EpochPrepared committed = ledger.commitEpoch(committedEpoch);
+        NodeMessage.EpochPrepared committed = epochs.commitEpoch(committedEpoch);
         if (committed != null) {
             committedWatermark = committed.watermark();
             deduplicate.markCommitted(committed.watermark());
@@ -171,7 +171,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     }
 
     public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
-        long epoch = ledger.getReportedEpoch() + 1;
+        long epoch = epochs.getReportedEpoch() + 1;
         boolean epochClosed = source.getClosedEpoch() >= epoch;
         long stalledMs =
                 epochClosed ? TimeUnit.NANOSECONDS.toMillis(services.loop().getNanoTime() - lastProgressNs) : 0;
@@ -207,7 +207,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         Barrier barrier = new Barrier(epoch, watermark);
         stopwatch.finishStep(epoch, round == SourceTask.ROUND ? EpochStep.FIRST_SHUFFLE : EpochStep.SECOND_SHUFFLE);
         if (round == SourceTask.ROUND) {
-            ledger.closeEpoch(source.takeCheckpoints(barrier));
+            epochs.closeEpoch(source.takeCheckpoints(barrier));
             deduplicate.addBarrier(barrier);
         } else {
             windows.addBarrier(barrier);
@@ -286,7 +286,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         if (state != State.RUNNING) {
             return;
         }
-        ledger.reportEpochs(appender, reports);
+        epochs.reportEpochs(appender, reports);
         source.poll();
         long startNs = services.loop().getNanoTime();
         long elapsedNs = 0;
@@ -309,8 +309,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
             Barrier barrier = windows.runSlice();
             if (barrier != null) {
                 appender.flushEpoch(barrier.epoch());
-                ledger.finishEpoch(barrier, windows.takeEmitPositions(barrier.watermark()));
-                ledger.reportEpochs(appender, reports);
+                epochs.finishEpoch(barrier, windows.takeEmitPositions(barrier.watermark()));
+                epochs.reportEpochs(appender, reports);
             }
             return true;
         }
@@ -334,7 +334,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     }
 
     private List<String> listAwaitedNodes(long epoch) {
-        if (ledger.isWaitingForLog() || !appender.isWritable()) {
+        if (epochs.isWaitingForLog() || !appender.isWritable()) {
             return services.log().listAwaitedNodes(appender);
         }
         if (source.getSentEpoch() < epoch) {

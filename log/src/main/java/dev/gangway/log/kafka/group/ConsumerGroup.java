@@ -51,7 +51,7 @@ final class ConsumerGroup {
 
     private final EventLoop loop;
     private final MembershipStore store;
-    private final Map<String, GroupMember> members = new LinkedHashMap<>();
+    private final Map<String, ConsumerGroupMember> members = new LinkedHashMap<>();
 
     /** Ids that were issued and not yet used in a join, with their deadlines. */
     private final Map<String, Long> reservedIds = new LinkedHashMap<>();
@@ -74,12 +74,13 @@ final class ConsumerGroup {
             protocolType = stored.protocolType();
             protocolName = stored.protocolName();
             stored.members()
-                    .forEach(member -> members.put(member.id(), new GroupMember(member, protocolName, stateChangeNs)));
+                    .forEach(member ->
+                            members.put(member.id(), new ConsumerGroupMember(member, protocolName, stateChangeNs)));
         }
     }
 
     /** With {@code reserveId}, a first join only receives its id, so that a retry cannot add a second member. */
-    void join(
+    void handleJoin(
             JoinGroupRequestData request,
             String clientId,
             boolean reserveId,
@@ -88,7 +89,7 @@ final class ConsumerGroup {
         String id = isFirstJoin
                 ? new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()).toString()
                 : request.memberId();
-        GroupMember member = new GroupMember(id, clientId, request, callback);
+        ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, request, callback);
         Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
         if (error != Errors.NONE) {
             callback.accept(createJoinError(error));
@@ -98,7 +99,7 @@ final class ConsumerGroup {
         } else {
             reservedIds.remove(id);
             protocolType = request.protocolType();
-            GroupMember replaced = members.put(id, member);
+            ConsumerGroupMember replaced = members.put(id, member);
             if (replaced != null) {
                 failRequests(replaced, Errors.REBALANCE_IN_PROGRESS);
             }
@@ -106,9 +107,9 @@ final class ConsumerGroup {
         }
     }
 
-    void sync(SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
-        Errors error = heartbeat(request.memberId(), request.generationId());
-        GroupMember member = members.get(request.memberId());
+    void handleSync(SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
+        Errors error = handleHeartbeat(request.memberId(), request.generationId());
+        ConsumerGroupMember member = members.get(request.memberId());
         if (member == null || error != Errors.NONE) {
             callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
             return;
@@ -122,12 +123,12 @@ final class ConsumerGroup {
         }
     }
 
-    Errors heartbeat(String memberId, int memberGeneration) {
+    Errors handleHeartbeat(String memberId, int memberGeneration) {
         Errors error = checkMember(memberId, memberGeneration);
         return error == Errors.NONE && state == GroupState.PREPARING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
-    Errors leave(String memberId) {
+    Errors handleLeave(String memberId) {
         boolean wasReserved = reservedIds.remove(memberId) != null;
         boolean wasMember = removeMembers(member -> member.getId().equals(memberId));
         return wasReserved || wasMember ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
@@ -178,14 +179,16 @@ final class ConsumerGroup {
     }
 
     long getSizeInBytes() {
-        return members.values().stream().mapToLong(GroupMember::getSizeInBytes).sum();
+        return members.values().stream()
+                .mapToLong(ConsumerGroupMember::getSizeInBytes)
+                .sum();
     }
 
     static JoinGroupResponseData createJoinError(Errors error) {
         return new JoinGroupResponseData().setErrorCode(error.code());
     }
 
-    private Errors checkJoin(GroupMember member, String memberProtocolType, boolean isFirstJoin) {
+    private Errors checkJoin(ConsumerGroupMember member, String memberProtocolType, boolean isFirstJoin) {
         if (state == GroupState.DEAD) {
             return Errors.NOT_COORDINATOR;
         }
@@ -203,7 +206,7 @@ final class ConsumerGroup {
     }
 
     private Errors checkMember(String memberId, int memberGeneration) {
-        GroupMember member = members.get(memberId);
+        ConsumerGroupMember member = members.get(memberId);
         if (state == GroupState.DEAD) {
             return Errors.NOT_COORDINATOR;
         }
@@ -218,7 +221,7 @@ final class ConsumerGroup {
     }
 
     /** The first protocol of {@code candidate} that every other member supports. */
-    private @Nullable String findCommonProtocol(GroupMember candidate) {
+    private @Nullable String findCommonProtocol(ConsumerGroupMember candidate) {
         return candidate.getProtocolNames().stream()
                 .filter(name -> members.values().stream()
                         .allMatch(other -> other.getId().equals(candidate.getId())
@@ -227,12 +230,13 @@ final class ConsumerGroup {
                 .orElse(null);
     }
 
-    private boolean removeMembers(Predicate<GroupMember> condition) {
-        List<GroupMember> removed = members.values().stream().filter(condition).toList();
+    private boolean removeMembers(Predicate<ConsumerGroupMember> condition) {
+        List<ConsumerGroupMember> removed =
+                members.values().stream().filter(condition).toList();
         if (removed.isEmpty() || state == GroupState.DEAD) {
             return false;
         }
-        for (GroupMember member : removed) {
+        for (ConsumerGroupMember member : removed) {
             members.remove(member.getId());
             failRequests(member, Errors.UNKNOWN_MEMBER_ID);
         }
@@ -254,7 +258,7 @@ final class ConsumerGroup {
         long nowNs = loop.getNanoTime();
         if (state != GroupState.PREPARING_REBALANCE
                 || nowNs - earliestJoinEndNs < 0
-                || !members.values().stream().allMatch(GroupMember::isJoining)) {
+                || !members.values().stream().allMatch(ConsumerGroupMember::isJoining)) {
             return;
         }
         generation = generation == Integer.MAX_VALUE ? 1 : generation + 1;
@@ -264,10 +268,10 @@ final class ConsumerGroup {
             return;
         }
         setState(GroupState.COMPLETING_REBALANCE);
-        GroupMember leader = members.values().iterator().next();
+        ConsumerGroupMember leader = members.values().iterator().next();
         // Each join has checked that a common protocol remains.
         protocolName = Objects.requireNonNull(findCommonProtocol(leader));
-        for (GroupMember member : members.values()) {
+        for (ConsumerGroupMember member : members.values()) {
             JoinGroupResponseData response = new JoinGroupResponseData()
                     .setGenerationId(generation)
                     .setProtocolName(protocolName)
@@ -287,7 +291,7 @@ final class ConsumerGroup {
     /** No member starts on its assignment before it is durable, so the next node never continues an older one. */
     private void storeAssignments(List<SyncGroupRequestAssignment> assignments) {
         for (SyncGroupRequestAssignment assignment : assignments) {
-            GroupMember member = members.get(assignment.memberId());
+            ConsumerGroupMember member = members.get(assignment.memberId());
             if (member != null) {
                 member.setAssignment(assignment.assignment());
             }
@@ -301,7 +305,7 @@ final class ConsumerGroup {
         });
     }
 
-    private void failRequests(GroupMember member, Errors error) {
+    private void failRequests(ConsumerGroupMember member, Errors error) {
         loop.execute(member.answerJoin(createJoinError(error), loop.getNanoTime()));
         loop.execute(member.answerSync(error, loop.getNanoTime()));
     }

@@ -68,7 +68,7 @@ public final class MembershipHandler {
             groups.findGroup(
                     request,
                     body.groupId(),
-                    group -> group.join(body, request.getClientId(), reserveId, request::respond),
+                    group -> group.handleJoin(body, request.getClientId(), reserveId, request::respond),
                     respond);
         }
     }
@@ -77,7 +77,7 @@ public final class MembershipHandler {
         groups.findGroup(
                 request,
                 request.getBody().groupId(),
-                group -> group.sync(request.getBody(), request::respond),
+                group -> group.handleSync(request.getBody(), request::respond),
                 error -> request.respond(new SyncGroupResponseData().setErrorCode(error.code())));
     }
 
@@ -87,14 +87,14 @@ public final class MembershipHandler {
         groups.findGroup(
                 request,
                 body.groupId(),
-                group -> respond.accept(group.heartbeat(body.memberId(), body.generationId())),
+                group -> respond.accept(group.handleHeartbeat(body.memberId(), body.generationId())),
                 respond);
     }
 
     public void handleLeaveGroup(KafkaRequest<LeaveGroupRequestData> request) {
         LeaveGroupRequestData body = request.getBody();
         Consumer<Errors> respond = error -> request.respond(new LeaveGroupResponseData().setErrorCode(error.code()));
-        groups.findGroup(request, body.groupId(), group -> respond.accept(group.leave(body.memberId())), respond);
+        groups.findGroup(request, body.groupId(), group -> respond.accept(group.handleLeave(body.memberId())), respond);
     }
 
     public void handleDescribeGroups(KafkaRequest<DescribeGroupsRequestData> request) {

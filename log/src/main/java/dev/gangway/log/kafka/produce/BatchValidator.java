@@ -20,7 +20,7 @@ public final class BatchValidator {
     private static final int TRANSACTION_FLAGS = 0x30;
     private static final int ALLOWED_ATTRIBUTES = RecordBatches.COMPRESSION_MASK | RecordBatches.LOG_APPEND_TIME_FLAG;
 
-    private final BatchDecompressor decompressor = new BatchDecompressor();
+    private final ProduceDecompressor decompressor = new ProduceDecompressor();
 
     /** Renews the decompression budget. */
     void beginRequest() {
@@ -38,7 +38,7 @@ public final class BatchValidator {
         ByteBuffer records =
                 batch.nioBuffer(RecordBatches.HEADER_BYTES, batch.readableBytes() - RecordBatches.HEADER_BYTES);
         if (compressionId != CompressionType.NONE.id) {
-            records = decompressor.decompress(CompressionType.forId(compressionId), records.slice());
+            records = decompressor.decompressBatch(CompressionType.forId(compressionId), records.slice());
         }
         validateRecords(records, batch.getInt(RecordBatches.RECORD_COUNT_OFFSET));
     }

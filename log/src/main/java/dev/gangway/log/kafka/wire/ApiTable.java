@@ -26,7 +26,7 @@ public final class ApiTable {
         apis.put(key, new Api(maxVersion, request -> handler.accept((KafkaRequest<T>) request)));
     }
 
-    boolean supports(ApiKeys key, short version) {
+    boolean supportsVersion(ApiKeys key, short version) {
         Api api = apis.get(key);
         return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
     }

@@ -46,7 +46,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
     private long waitingBytes;
     private long runningBytes;
-    private boolean advancing;
+    private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
     private boolean closed;
@@ -82,7 +82,7 @@ final class KafkaConnection implements Connection.Listener {
             // A client that needs metadata after a failover must not wait for its own long poll.
             interruptRunningRequest();
         }
-        advance();
+        processRequests();
     }
 
     /** Waiting produce requests still run, since a producer with {@code acks=0} closes without waiting. */
@@ -91,7 +91,7 @@ final class KafkaConnection implements Connection.Listener {
         closedOrderly = waitingFrames.isEmpty() && runningRequests.stream().noneMatch(KafkaRequest::expectsResponse);
         closed = true;
         interruptRunningRequest();
-        advance();
+        processRequests();
     }
 
     /** Closes the connection and drops the waiting requests. */
@@ -102,7 +102,7 @@ final class KafkaConnection implements Connection.Listener {
             removeWaitingFrame().release();
         }
         interruptRunningRequest();
-        advance();
+        processRequests();
     }
 
     long getId() {
@@ -122,17 +122,17 @@ final class KafkaConnection implements Connection.Listener {
     }
 
     /** Sends the finished responses and starts what can start. A handler may call it from within itself. */
-    void advance() {
-        if (advancing) {
+    void processRequests() {
+        if (processing) {
             return;
         }
-        advancing = true;
+        processing = true;
         sendFinishedResponses();
         while (!waitingFrames.isEmpty() && canStart(waitingFrames.element())) {
             startRequest(removeWaitingFrame());
             sendFinishedResponses();
         }
-        advancing = false;
+        processing = false;
         // The log has copied the batches of a running produce request, and bounds them itself.
         requestAccount.setHeldBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responses.updateUnsentBytes(this);
@@ -176,7 +176,7 @@ final class KafkaConnection implements Connection.Listener {
             pollScheduled = true;
             environment.loop().schedule(UNSENT_POLL_INTERVAL_NS, () -> {
                 pollScheduled = false;
-                advance();
+                processRequests();
             });
         }
     }
@@ -197,7 +197,7 @@ final class KafkaConnection implements Connection.Listener {
     private void decodeAndDispatch(RequestReader reader) {
         ApiKeys key = reader.peekApiKey();
         short version = reader.peekApiVersion();
-        if (!apis.supports(key, version)) {
+        if (!apis.supportsVersion(key, version)) {
             if (key != ApiKeys.API_VERSIONS) {
                 throw new MalformedFrameException("api=" + key.name + " version=" + version + " is not supported");
             }

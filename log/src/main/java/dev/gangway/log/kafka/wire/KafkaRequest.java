@@ -78,7 +78,7 @@ public final class KafkaRequest<T extends ApiMessage> {
             encodedResponse = ResponseWriter.encode(
                     connection.getAllocator(), header.correlationId(), response, getVersion(), referencedBytes);
         }
-        connection.advance();
+        connection.processRequests();
     }
 
     /** The only way to report an error to a client that expects no response. */

@@ -78,7 +78,7 @@ class BatchValidatorTest {
     @ParameterizedTest
     @EnumSource(CompressionType.class)
     void refusesABatchAboveTheSizeLimits(CompressionType codec) {
-        ByteBuf batch = createBatch(codec, new SimpleRecord(new byte[BatchDecompressor.MAX_BATCH_BYTES]));
+        ByteBuf batch = createBatch(codec, new SimpleRecord(new byte[ProduceDecompressor.MAX_BATCH_BYTES]));
         assertThatThrownBy(() -> validator.validate(batch)).isInstanceOf(RecordTooLargeException.class);
     }
 

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread ownership: the supervisor's thread.
  */
-final class VoterDuties {
-    private static final Logger LOG = LoggerFactory.getLogger(VoterDuties.class);
+final class VoterMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterMaintenance.class);
 
     /** A leader with a hung disk still sends heartbeats, so no follower replaces it. */
     private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
@@ -33,7 +33,7 @@ final class VoterDuties {
             Comparator.comparing(ReplicaStatus::position).thenComparing(ReplicaStatus::peerId);
 
     private final Incarnation incarnation;
-    private final PeerMonitor monitor;
+    private final PeerStatusPoller monitor;
     private final Set<String> interruptedNodeIds = new HashSet<>();
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
     private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
@@ -41,12 +41,12 @@ final class VoterDuties {
     private @Nullable Long leaderClosedNs;
     private boolean electionStarted;
 
-    VoterDuties(Incarnation incarnation, PeerMonitor monitor) {
+    VoterMaintenance(Incarnation incarnation, PeerStatusPoller monitor) {
         this.incarnation = incarnation;
         this.monitor = monitor;
     }
 
-    void performDuties(ReplicaStatus self) throws IOException {
+    void runMaintenance(ReplicaStatus self) throws IOException {
         reconnectReturnedPeers();
         if (self.role() != ReplicaStatus.Role.LEADER) {
             replaceClosedLeader(self);

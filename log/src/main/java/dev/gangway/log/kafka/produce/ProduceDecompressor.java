@@ -12,7 +12,7 @@ import org.apache.kafka.common.utils.BufferSupplier;
 import org.apache.kafka.common.utils.ByteUtils;
 
 /** Decompresses produced batches for validation, in bounded memory and, for each request, in bounded time. */
-final class BatchDecompressor {
+final class ProduceDecompressor {
     static final int MAX_BATCH_BYTES = 8 << 20;
     private static final int MAX_REQUEST_BYTES = 32 << 20;
 
@@ -30,7 +30,7 @@ final class BatchDecompressor {
     }
 
     /** The result is valid until the next call. */
-    ByteBuffer decompress(CompressionType type, ByteBuffer compressed) {
+    ByteBuffer decompressBatch(CompressionType type, ByteBuffer compressed) {
         if (requestBytes > MAX_REQUEST_BYTES) {
             // Retriable: the producer sends the remaining batches in another request.
             throw Errors.REQUEST_TIMED_OUT.exception(

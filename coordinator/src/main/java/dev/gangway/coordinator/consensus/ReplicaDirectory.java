@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * incarnations/ID/GROUP} is the Ratis storage of one incarnation. An earlier incarnation's storage is kept until a later
  * one is more complete.
  */
-final class ReplicaStore implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
+final class ReplicaDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
 
     private final Path generationFile;
     private final Path incarnationsDirectory;
@@ -34,7 +34,7 @@ final class ReplicaStore implements AutoCloseable {
     private volatile long highestGeneration;
 
     /** Locks {@code directory}. An unknown format version is refused before any write. */
-    ReplicaStore(Path directory) throws IOException {
+    ReplicaDirectory(Path directory) throws IOException {
         generationFile = directory.resolve("generation");
         incarnationsDirectory = directory.resolve("incarnations");
         if (Files.exists(generationFile)) {

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the results of parallel operations, each of which yields a value, or null for a failure. */
-public final class Gather<T> {
+public final class ResultCollector<T> {
     private final List<@Nullable T> results;
     private final Consumer<T> discard;
     private final Consumer<@Nullable List<T>> callback;
@@ -19,7 +19,7 @@ public final class Gather<T> {
      * @param discard frees a result if another operation failed
      * @param callback receives the results in index order, or null if any operation failed
      */
-    public Gather(int count, Consumer<T> discard, Consumer<@Nullable List<T>> callback) {
+    public ResultCollector(int count, Consumer<T> discard, Consumer<@Nullable List<T>> callback) {
         results = new ArrayList<>(Collections.nCopies(count, null));
         this.discard = discard;
         this.callback = callback;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Follows a member's epochs from the source barrier to the commit. An epoch is CLOSED when the job's watermark is known,
  * FINISHED when the operators have written it, REPORTED when the log has synced it, and forgotten once committed.
  */
-final class EpochLedger {
+final class EpochTracker {
     private final Deployment deployment;
     private final int memberIndex;
     private final EpochStopwatch stopwatch;
@@ -24,7 +24,7 @@ final class EpochLedger {
     private final ArrayDeque<NodeMessage.EpochPrepared> reported = new ArrayDeque<>();
     private long reportedEpoch;
 
-    EpochLedger(Deployment deployment, int memberIndex, EpochStopwatch stopwatch) {
+    EpochTracker(Deployment deployment, int memberIndex, EpochStopwatch stopwatch) {
         this.stopwatch = stopwatch;
         this.deployment = deployment;
         this.memberIndex = memberIndex;

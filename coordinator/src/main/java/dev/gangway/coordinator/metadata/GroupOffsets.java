@@ -7,18 +7,18 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The committed offsets of one consumer group, ordered by topic id and partition. */
-public record ConsumerGroup(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
+public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
     /** The offsets of {@code update} replace those of the same partitions. */
-    public ConsumerGroup merge(ConsumerGroup update) {
+    public GroupOffsets merge(GroupOffsets update) {
         Set<ConsumerOffset> merged = new TreeSet<>(
                 Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition));
         merged.addAll(update.offsets);
         merged.addAll(offsets);
-        return new ConsumerGroup(name, update.commitTimeMs, List.copyOf(merged));
+        return new GroupOffsets(name, update.commitTimeMs, List.copyOf(merged));
     }
 
-    ConsumerGroup removeTopic(int topicId) {
-        return new ConsumerGroup(
+    GroupOffsets removeTopic(int topicId) {
+        return new GroupOffsets(
                 name,
                 commitTimeMs,
                 offsets.stream().filter(offset -> offset.topicId() != topicId).toList());

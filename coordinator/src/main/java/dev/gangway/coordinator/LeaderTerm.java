@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Everything that a coordinator does during one term as leader. This class only connects the parts. */
-final class Leader implements MetadataStateMachine.Term, Membership.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
     /** What a term needs from the coordinator, which outlives it. */
     interface Owner {
@@ -55,7 +55,7 @@ final class Leader implements MetadataStateMachine.Term, Membership.Listener {
     private final LeaderAdminService adminService;
     private long publishedVersion;
 
-    Leader(CoordinatorConfig config, EventLoop loop, MetadataLog log, MetadataStore store, Owner owner) {
+    LeaderTerm(CoordinatorConfig config, EventLoop loop, MetadataLog log, MetadataStore store, Owner owner) {
         this.owner = owner;
         this.store = store;
         clock = new LeaderClock(loop);

@@ -22,7 +22,7 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the status of the other replicas. Thread ownership: the supervisor's thread. */
-final class PeerMonitor implements AutoCloseable {
+final class PeerStatusPoller implements AutoCloseable {
     private static final long STATUS_TIMEOUT_MS = 1500;
     private static final long SNAPSHOT_TIMEOUT_MS = 5000;
 
@@ -33,7 +33,7 @@ final class PeerMonitor implements AutoCloseable {
     private final Runnable onObservation;
     private long resetNs = System.nanoTime();
 
-    PeerMonitor(ConsensusConfig config, Executor supervisorThread, Runnable onObservation) {
+    PeerStatusPoller(ConsensusConfig config, Executor supervisorThread, Runnable onObservation) {
         this.supervisorThread = supervisorThread;
         this.onObservation = onObservation;
         config.replicas().forEach((nodeId, address) -> {

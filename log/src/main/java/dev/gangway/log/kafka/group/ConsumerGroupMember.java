@@ -15,7 +15,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A member of a {@link ConsumerGroup}, with the request that it is waiting on, if any. */
-final class GroupMember {
+final class ConsumerGroupMember {
     private static final int OVERHEAD_BYTES = 128;
     private static final byte[] NO_ASSIGNMENT = new byte[0];
 
@@ -32,7 +32,8 @@ final class GroupMember {
     private @Nullable Consumer<JoinGroupResponseData> joinCallback;
     private @Nullable Consumer<SyncGroupResponseData> syncCallback;
 
-    GroupMember(String id, String clientId, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
+    ConsumerGroupMember(
+            String id, String clientId, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
         this.id = id;
         this.clientId = clientId;
         sessionTimeoutMs = request.sessionTimeoutMs();
@@ -41,7 +42,7 @@ final class GroupMember {
         joinCallback = callback;
     }
 
-    GroupMember(GroupMembership.Member stored, String protocolName, long nowNs) {
+    ConsumerGroupMember(GroupMembership.Member stored, String protocolName, long nowNs) {
         id = stored.id();
         clientId = stored.clientId();
         sessionTimeoutMs = stored.sessionTimeoutMs();

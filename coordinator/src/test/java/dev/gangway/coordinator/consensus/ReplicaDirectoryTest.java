@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages the data directory that a real single replica has written. */
-class ReplicaStoreTest {
+class ReplicaDirectoryTest {
     private static final String NODE_ID = "coordinator-0";
     private static final int VALUE_COUNT = 20;
 
@@ -84,7 +84,7 @@ class ReplicaStoreTest {
         Files.delete(findFile("lock"));
         List<Path> expectedFiles = listFiles();
 
-        assertThatThrownBy(() -> new ReplicaStore(cluster.getDataDirectory(NODE_ID)))
+        assertThatThrownBy(() -> new ReplicaDirectory(cluster.getDataDirectory(NODE_ID)))
                 .hasMessageContaining("version=99");
         assertThat(listFiles()).isEqualTo(expectedFiles);
     }
