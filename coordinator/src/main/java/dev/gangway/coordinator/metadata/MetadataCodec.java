@@ -52,10 +52,9 @@ final class MetadataCodec {
         try {
             return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
         } catch (IOException e) {
-            throw new IllegalStateException(
-                    "a metadata " + type.getSimpleName() + " has version=" + VERSION
-                            + " but not its fields, so another release wrote it; start that release: " + e.getMessage(),
-                    e);
+            // Without the cause, whose long stack trace would push this message out of the reported end of the log.
+            throw new IllegalStateException("a metadata " + type.getSimpleName() + " has version=" + VERSION
+                    + " but not its fields, so another release wrote it; start that release: " + e.getMessage());
         }
     }
 
