@@ -50,11 +50,12 @@ groups:
         annotations:
           summary: "{{ $labels.job_name }} reads more slowly than its input arrives."
       - alert: GangwayRecordsNotOnTime
-        expr: sum by (job_name) (rate(gangway_job_records_total{class!="on_time"}[5m])) / sum by (job_name) (rate(gangway_job_records_total[5m])) > 0.001
+        # A resent copy is late as well, but is dropped without a report.
+        expr: (sum by (job_name) (rate(gangway_job_records_total{class!="on_time"}[5m])) - sum by (job_name) (rate(gangway_job_duplicates_total[5m]))) / sum by (job_name) (rate(gangway_job_records_total[5m])) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Over 0.1% of the input of {{ $labels.job_name }} is late, expired, future or malformed. See its exceptions topic."
+          summary: "Over 0.1% of the input of {{ $labels.job_name }} is late, expired, future or malformed, beyond its duplicates. See its exceptions topic."
       - alert: GangwayBackpressure
         expr: gangway_job_backpressure_ratio > 0.5
         for: 5m

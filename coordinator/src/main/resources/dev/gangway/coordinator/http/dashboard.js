@@ -51,7 +51,7 @@ function createTiles(job) {
     createTile('Records per second', formatCount(Math.round(metrics.records_per_second)),
       `${formatCount(metrics.duplicate_count)} duplicates dropped`),
     createTile('Watermark lag', formatDuration(metrics.watermark_lag_ms), describeWatermarkHolder(job.watermark_holder)),
-    createTile('Exceptions in this attempt', formatCount(exceptionCounts.reduce((sum, [, count]) => sum + count, 0)),
+    createTile('Not on time, with copies', formatCount(exceptionCounts.reduce((sum, [, count]) => sum + count, 0)),
       exceptionCounts.filter(([, count]) => count > 0).map(([name, count]) => `${formatCount(count)} ${name}`).join(', ')),
     createTile('State size', formatBytes(metrics.state_bytes), `${formatCount(metrics.retained_id_count)} ids retained`),
   ];
@@ -125,7 +125,9 @@ function renderModel(model) {
 async function fetchModel() {
   try {
     const response = await fetch(`dashboard.json${location.search}`, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-    return response.ok ? await response.json() : null;
+    // A producer id has more digits than a JavaScript number holds.
+    const keepProducerId = (key, value, context) => (key === 'producer_id' && value !== null ? context?.source ?? value : value);
+    return response.ok ? JSON.parse(await response.text(), keepProducerId) : null;
   } catch {
     return null;
   }
