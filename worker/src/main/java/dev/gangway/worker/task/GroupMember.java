@@ -321,7 +321,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
             }
             return true;
         }
-        return windows.runBackgroundSlice();
+        // The whole group waits for the ids, so their restore has the loop to itself.
+        return !deduplicate.isRestoring() && windows.runBackgroundSlice();
     }
 
     private void finishDeduplication(Barrier barrier) {
