@@ -8,20 +8,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** The replicas of one job on one data loop: those that the current attempt owns, and copies of others. */
+/**
+ * The replicas of one job on one data loop: those that the current attempt owns, and copies of others. They stay valid
+ * through a job update, which never changes a stage or reuses its id.
+ */
 public final class ReplicaStore {
     private final Map<KeyGroupId, KeyGroupReplica> replicas = new LinkedHashMap<>();
     private Set<KeyGroupId> ownedIds = new HashSet<>();
-    private @Nullable JobSpec spec;
 
     /**
      * Returns the replicas that {@code memberIndex} owns, each at or behind the deployment's base epoch. It reuses what is
      * in memory, and drops the rest unless it is in {@code copyIds}.
      */
     public List<KeyGroupReplica> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
-        adoptSpec(deployment.spec());
+
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions());
         List<KeyGroupReplica> owned = new ArrayList<>();
@@ -83,7 +84,7 @@ public final class ReplicaStore {
      * @param watermark a committed watermark; a new copy skips what no output after it depends on
      */
     public KeyGroupReplica openCopy(Deployment deployment, KeyGroupId id, long watermark) {
-        adoptSpec(deployment.spec());
+
         KeyGroupReplica replica = replicas.get(id);
         return replica != null && replica.isCommitted() ? replica : createReplica(deployment, id, watermark);
     }
@@ -97,14 +98,6 @@ public final class ReplicaStore {
     /** Drops every replica that is neither owned nor in {@code copyIds}. */
     public void retainCopies(Set<KeyGroupId> copyIds) {
         replicas.keySet().removeIf(id -> !isOwned(id) && !copyIds.contains(id));
-    }
-
-    /** State objects are built for one set of stages, so an update that changes them restores from the changelog. */
-    private void adoptSpec(JobSpec newSpec) {
-        if (spec != null && !spec.windows().equals(newSpec.windows())) {
-            replicas.clear();
-        }
-        spec = newSpec;
     }
 
     private KeyGroupReplica resetReplica(Deployment deployment, KeyGroupId id, long position) {
