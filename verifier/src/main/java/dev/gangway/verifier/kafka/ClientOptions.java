@@ -46,6 +46,10 @@ public final class ClientOptions {
         }
     }
 
+    long getRequestTimeoutMs() {
+        return requestTimeoutMs;
+    }
+
     /** Returns the common properties, then {@code roleProperties}, then the user's; later entries win. */
     public Map<String, Object> createProperties(Map<String, Object> roleProperties) {
         Map<String, Object> properties = new HashMap<>();

@@ -13,8 +13,15 @@ public interface Consumers {
     /** Blocking calls wait this long for an unavailable log. */
     int API_TIMEOUT_MS = 180_000;
 
-    /** A pending fetch delays that of a resumed partition, so a consumer that pauses partitions needs a short wait. */
-    record FetchLimits(int maxPollRecords, int maxPartitionBytes, int maxWaitMs) {}
+    /**
+     * The limits of one consumer.
+     *
+     * @param maxWaitMs a pending fetch delays that of a resumed partition, so a consumer that pauses partitions needs a
+     *     short wait
+     * @param maxPollGapMs added to the request timeout, which also runs while nobody polls. An expired fetch is discarded
+     *     with its connection
+     */
+    record FetchLimits(int maxPollRecords, int maxPartitionBytes, int maxWaitMs, int maxPollGapMs) {}
 
     Consumer<byte[], byte[]> createConsumer(FetchLimits limits);
 
@@ -29,6 +36,8 @@ public interface Consumers {
                         "read_committed",
                         "default.api.timeout.ms",
                         API_TIMEOUT_MS,
+                        "request.timeout.ms",
+                        Math.toIntExact(options.getRequestTimeoutMs() + limits.maxPollGapMs()),
                         "fetch.max.wait.ms",
                         limits.maxWaitMs(),
                         "fetch.max.bytes",
