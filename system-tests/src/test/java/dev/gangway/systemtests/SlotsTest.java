@@ -43,7 +43,7 @@ class SlotsTest {
         for (int race = 0; race < RACE_COUNT; race++) {
             List<TestJob> jobs = new ArrayList<>();
             for (String suffix : List.of("-a", "-b")) {
-                jobs.add(new TestJob(cluster, "race-" + race + suffix)
+                jobs.add(cluster.defineJob("race-" + race + suffix)
                         .setField("/source/topic", "shared-input")
                         .setField("/parallelism", 100)
                         .setField("/max_parallelism", 100));
@@ -68,6 +68,7 @@ class SlotsTest {
                                 topic -> topic.startsWith(jobs.get(1 - winner).getName()));
             }
             cluster.runSuccessfully("job cancel", jobs.get(winner).getName());
+            cluster.forgetJobs();
         }
         assertThat(cluster.queryJson("job list").findValuesAsText("state")).containsOnly("CANCELED");
     }

@@ -59,7 +59,11 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
 
     @Override
     public void afterEach(ExtensionContext context) throws IOException {
-        if (context.getExecutionException().isPresent()) {
+        List<String> crashedNodeIds = pids.keySet().stream()
+                .filter(nodeId -> !killedNodeIds.contains(nodeId)
+                        && ProcessHandle.of(pids.get(nodeId)).isEmpty())
+                .toList();
+        if (context.getExecutionException().isPresent() || !crashedNodeIds.isEmpty()) {
             readLogs().forEach((name, log) -> {
                 List<String> lines = log.lines().toList();
                 lines.stream()
@@ -76,6 +80,12 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
         if (!killedNodeIds.isEmpty()) {
             startCluster("");
         }
+        assertThat(crashedNodeIds).as("nodes that exited by themselves").isEmpty();
+    }
+
+    /** Saves {@link #afterEach} the commands for jobs that are known to be refused or canceled. */
+    public void forgetJobs() {
+        jobs.clear();
     }
 
     @Override

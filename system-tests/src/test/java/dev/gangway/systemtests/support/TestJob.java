@@ -35,7 +35,7 @@ public final class TestJob {
     private final String name;
     private final ObjectNode definition;
 
-    public TestJob(TestCluster cluster, String name) throws IOException {
+    TestJob(TestCluster cluster, String name) throws IOException {
         this.cluster = cluster;
         this.name = name;
         Path examples = Command.HOME_DIRECTORY.resolve("examples");
