@@ -54,6 +54,15 @@ outstanding, which is how a producer that has ended looks. The watermark forgot 
 
 ## System tests
 
+The admission race found that a worker halted when a canceled job's changelog was deleted just before its standby fetched from it. A test
+now fails whenever a node exits by itself.
+
+In 20 races of two 400-slot submissions, the refused command took 1.5 to 3.0 s (median 2.2 s), JVM start included. Both commands and
+ten nodes shared 4 cores at a host load average of 100, so this does not show the time on a quiet host.
+
+Maven and the tests' JVMs run with the first compiler tier and the serial collector. On 2 cores that cut the CPU time of the build
+without the system tests from 778 s to 396 s (one run each, at different commits; only the second includes the simulation).
+
 - Each test class has its own cluster of 3 to 8 processes. One cluster for all would save about 5 s per class, but the classes need
   different slots, heaps and disks, and a worker's exclusion would outlast the test that caused it.
 - They call the verifier's recount in the test's JVM, on records from a stock consumer, which saves a JVM start and a quiet period per test.

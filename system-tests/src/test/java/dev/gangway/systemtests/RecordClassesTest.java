@@ -39,7 +39,6 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,8 +182,7 @@ class RecordClassesTest {
                             .all()
                             .get())
                     .hasCauseInstanceOf(InvalidPartitionsException.class);
-            assertThatThrownBy(transactional::initTransactions)
-                    .isInstanceOf(TransactionalIdAuthorizationException.class);
+            assertThatThrownBy(transactional::initTransactions).hasMessageContaining("does not support transactions");
             assertThatThrownBy(() -> producer.send(new ProducerRecord<>(job.getTopic(UNIQUE), new byte[1]))
                             .get())
                     .hasCauseInstanceOf(PolicyViolationException.class);
