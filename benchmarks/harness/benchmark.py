@@ -153,9 +153,13 @@ def set_stop_handler(handler: Any) -> None:
         signal.signal(signal_number, handler)
 
 
+def exit_on_stop_signals() -> None:
+    set_stop_handler(lambda signal_number, frame: sys.exit(128 + signal_number))
+
+
 def main() -> int:
     options = parse_options()
-    set_stop_handler(lambda signal_number, frame: sys.exit(128 + signal_number))
+    exit_on_stop_signals()
     try:
         with ExitStack() as cleanup:
             directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gangway-", dir=options.data_parent))
