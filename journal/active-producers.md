@@ -80,6 +80,7 @@ Fewer partitions avoid it.
   other leaders flag those producers' batches. Two alternatives were only reasoned about: protecting every producer for `failover_timeout` makes
   one that merely stops delay results by 45 s, and repeating the outage until all have returned doubles the wait for a dead one. The first is
   used for producers that are not idempotent, whose return the log cannot see.
+- A `future` record counted with its append time, so one of them in a backlog made the rest late. It is now left out.
 - The outage rule first assumed that a producer keeps its id. One that is not idempotent is known by its connection, and
   returns to a new leader under another id, so each failover would have waited the full 45 s. A newly active connection now
   replaces the missing one that is least behind. If an unrelated producer starts at that moment, the missing one loses its protection.

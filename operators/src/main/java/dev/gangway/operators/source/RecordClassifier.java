@@ -65,12 +65,13 @@ final class RecordClassifier {
         // The event time may be any long, so it takes part in no arithmetic before these comparisons.
         long eventTimeMs = event.getEventTimeMs();
         long watermark = state.watermark.getWatermark();
-        batch.addEventTime(eventTimeMs, watermark);
         if (eventTimeMs > appendTimeMs + maxClockSkewMs) {
             String detail = timeDetails.describeFuture(eventTimeMs, appendTimeMs);
             reportException(state, offset, Reason.FUTURE, decoder.getReadableId(), detail);
             return;
         }
+        // A future record is left out, or it would end the hold on the backlog behind it.
+        batch.addEventTime(eventTimeMs, watermark);
         if (eventTimeMs < watermark - expiryMs) {
             String detail = timeDetails.describeExpired(eventTimeMs, watermark);
             reportException(state, offset, Reason.EXPIRED, decoder.getReadableId(), detail);

@@ -122,6 +122,19 @@ class SourceOperatorTest {
     }
 
     @Test
+    void futureRecordInABacklogMakesNothingLate() {
+        PartitionReader reader = source.startReader(0, 0, 0);
+        for (int index = 0; index <= 100; index++) {
+            long timeMs = NOW - 1000 + 10L * index;
+            reader.read(createBatch(index, timeMs, encodeEvents(timeMs)), List.of(), timeMs);
+        }
+        reader.read(createBatch(101, NOW + 1000, encodeEvents(NOW + 10, NOW + 86_400_000)), List.of(), NOW + 1000);
+        reader.read(createBatch(103, NOW + 1001, encodeEvents(NOW + 20)), List.of(), NOW + 1001);
+
+        assertThat(sink.getClasses()).endsWith("on_time", "future", "on_time");
+    }
+
+    @Test
     void backfillFollowsEventTimeAndFinishes() {
         source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
         PartitionReader reader = source.startReader(0, 0, 5);
