@@ -26,7 +26,15 @@ record Classifier(Workload workload, Report report) {
         }
     }
 
-    private record Position(int partition, long offset) {}
+    private record Position(int partition, long offset) implements Comparable<Position> {
+        /** Keeps map lookups fast, although the hash codes of many positions are equal. */
+        @Override
+        public int compareTo(Position other) {
+            return partition == other.partition
+                    ? Long.compare(offset, other.offset)
+                    : Integer.compare(partition, other.partition);
+        }
+    }
 
     List<List<ClassifiedRecord>> classifyRecords(List<List<SentRecord>> input, List<Row> exceptionRows) {
         Map<Position, JsonNode> exceptions = new HashMap<>();

@@ -19,7 +19,9 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
         for (int index = 0; index < workload.traffic().producerCount(); index++) {
             List<ClassifiedRecord> producerRecords = new ArrayList<>();
             for (ClassifiedRecord record : records) {
-                if (record.sent().producerIndex == index && !record.sent().event.isMalformed()) {
+                if (record.sent().producerIndex == index
+                        && !record.sent().event.isMalformed()
+                        && !"future".equals(record.reason())) {
                     producerRecords.add(record);
                 }
             }

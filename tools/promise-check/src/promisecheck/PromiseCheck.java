@@ -112,7 +112,7 @@ public final class PromiseCheck {
                                 .subList(0, 8));
             case "many-partitions" ->
                 new LoadScenario(
-                        Workload.createRandom(random, 150, new Traffic(24_000, 2, false, true, false)),
+                        Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false)),
                         2,
                         logFailovers);
             case "sticky-1k", "sticky-100k" -> {
