@@ -1,0 +1,165 @@
+package dev.gangway.benchmarks;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.deduplicate.DeduplicateOperator;
+import dev.gangway.operators.deduplicate.EventRouter;
+import dev.gangway.operators.exception.ExceptionKeyGroup;
+import dev.gangway.operators.source.PartitionReader;
+import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.window.WindowInput;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All operators of a member, driven as a worker drives them, but with direct calls for the shuffle and the log. */
+public final class BenchmarkMember {
+    static final int EPOCH_MS = 25;
+    static final long START_MS = 1_800_000_000_000L;
+    static final int MAX_WORK = 1 << 16;
+
+    private final Workload workload;
+    private final JobSpec job;
+    private final InputGenerator generator;
+    private final EventRouter eventRouter;
+    private final PartitionReader reader;
+    private final DeduplicateKeyGroup[] deduplicateGroups;
+    private final List<DeduplicateOperator> deduplicateOperators;
+    private final ExceptionKeyGroup lateReports = new ExceptionKeyGroup(0);
+    private final WindowInput[][] windowInputs;
+    private final WindowKeyGroup[][] windowGroups;
+
+    /** For each stage id, the changelog of key group 0. */
+    private final List<List<byte[]>> changelogs = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+
+    private long logBytes;
+    private final BatchSink rows = (keyGroup, batch, offset, length) -> logBytes += length;
+    private long clockMs = START_MS;
+
+    public BenchmarkMember(Workload workload) {
+        this.workload = workload;
+        job = workload.createJob();
+        generator = new InputGenerator(workload);
+        eventRouter = new EventRouter(job, this::routeRecord);
+        reader = new SourceOperator(job, eventRouter).startReader(0, 0, 0);
+        deduplicateOperators = Stream.ofNullable(job.deduplicate())
+                .map(unused -> new DeduplicateOperator(job, this::routeRecord, true))
+                .toList();
+        deduplicateGroups = IntStream.range(0, deduplicateOperators.size() * job.maxParallelism())
+                .mapToObj(keyGroup -> new DeduplicateKeyGroup(job, keyGroup))
+                .toArray(DeduplicateKeyGroup[]::new);
+        windowInputs = new WindowInput[job.windows().size()][job.maxParallelism()];
+        windowGroups = new WindowKeyGroup[job.windows().size()][job.maxParallelism()];
+        for (JobSpec.Window window : job.windows()) {
+            Arrays.setAll(windowInputs[window.stageId() - 1], keyGroup -> new WindowInput(window, keyGroup));
+            Arrays.setAll(
+                    windowGroups[window.stageId() - 1],
+                    keyGroup -> new WindowKeyGroup(job, window, keyGroup, Watermarks.MIN));
+        }
+    }
+
+    /** Runs until the state has its full size. */
+    public void fillState() {
+        runEpochs(workload.getHistoryMs() + 5000);
+    }
+
+    public void runEpochs(long durationMs) {
+        for (long endMs = clockMs + durationMs; clockMs < endMs; ) {
+            runEpoch();
+        }
+    }
+
+    long getWatermark() {
+        return reader.getWatermark();
+    }
+
+    List<byte[]> getChangelog(int stageId) {
+        return changelogs.get(stageId);
+    }
+
+    /** The bytes of state per retained event, and the bytes of rows and changelogs per event. */
+    public String describeSizes() {
+        StringBuilder text = new StringBuilder();
+        if (job.deduplicate() != null) {
+            text.append("bytes per id: %.1f; ".formatted(computeBytesPerEvent(deduplicateGroups)));
+        }
+        for (JobSpec.Window window : job.windows()) {
+            double bytesPerEvent = computeBytesPerEvent(windowGroups[window.stageId() - 1]);
+            text.append("%s bytes per event: %.1f; ".formatted(window.keyField(), bytesPerEvent));
+        }
+        double eventCount = (double) (clockMs - START_MS) * workload.eventsPerMs();
+        return text + "log bytes per event: %.1f".formatted(logBytes / eventCount);
+    }
+
+    private double computeBytesPerEvent(KeyGroupState[] groups) {
+        double eventCount = (double) groups[0].getHistoryMs() * workload.eventsPerMs();
+        return Stream.of(groups).mapToLong(KeyGroupState::getMemoryBytes).sum() / eventCount;
+    }
+
+    private void runEpoch() {
+        ByteBuf batches = generator.generateBatches(clockMs, EPOCH_MS);
+        clockMs += EPOCH_MS;
+        CpuTimer.countEvents((long) EPOCH_MS * workload.eventsPerMs());
+        CpuTimer.measureSection("source", () -> {
+            reader.read(batches, List.of(), clockMs);
+            eventRouter.flush();
+        });
+        long watermark = reader.getWatermark();
+        reader.takeCheckpoint(watermark);
+        for (DeduplicateOperator operator : deduplicateOperators) {
+            CpuTimer.measureSection("deduplicate", () -> deduplicateEvents(operator, watermark));
+        }
+        for (JobSpec.Window window : job.windows()) {
+            CpuTimer.measureSection(window.keyField(), () -> countEvents(window.stageId(), watermark));
+        }
+    }
+
+    private void deduplicateEvents(DeduplicateOperator operator, long watermark) {
+        BatchSink changelog = (keyGroup, batch, offset, length) ->
+                appendChangelog(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, batch, offset, length);
+        for (DeduplicateKeyGroup group : deduplicateGroups) {
+            operator.advance(group, watermark, rows, changelog, lateReports);
+            group.release(watermark - 2 * EPOCH_MS);
+        }
+        operator.flush();
+    }
+
+    private void countEvents(int stageId, long watermark) {
+        WindowKeyGroup[] groups = windowGroups[stageId - 1];
+        BatchSink changelog = (keyGroup, batch, offset, length) -> {
+            appendChangelog(stageId, keyGroup, batch, offset, length);
+            groups[keyGroup].applyChangelog(batch, offset, length);
+        };
+        for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
+            windowInputs[stageId - 1][keyGroup].advance(watermark, changelog);
+            while (!groups[keyGroup].emit(watermark, MAX_WORK, rows)) {
+                // Each call does a bounded amount of work.
+            }
+        }
+        for (WindowKeyGroup group : groups) {
+            group.release(watermark - 2 * EPOCH_MS);
+        }
+    }
+
+    private void appendChangelog(int stageId, int keyGroup, byte[] batch, int offset, int length) {
+        logBytes += length;
+        if (keyGroup == 0) {
+            changelogs.get(stageId).add(Arrays.copyOfRange(batch, offset, offset + length));
+        }
+    }
+
+    private void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+        if (stageId == JobSpec.DEDUPLICATE_STAGE_ID) {
+            deduplicateGroups[keyGroup].accept(record, offset, length);
+        } else {
+            windowInputs[stageId - 1][keyGroup].accept(record, offset, length);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package dev.gangway.benchmarks;
+
+import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Restores key group 0 of each stage of a member from its changelog, as a worker does after a crash. */
+public final class ChangelogReplay {
+    private static final int FETCH_BYTES = 1 << 20;
+
+    private ChangelogReplay() {}
+
+    public static void restoreKeyGroups(Workload workload, BenchmarkMember member) {
+        JobSpec job = workload.createJob();
+        CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
+        CpuTimer.measureSection("deduplicate", () -> {
+            DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, 0);
+            for (byte[] batch : listBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, group.getHistoryMs())) {
+                group.applyChangelog(batch, 0, batch.length);
+            }
+            group.buildIndex();
+        });
+        for (JobSpec.Window window : job.windows()) {
+            CpuTimer.measureSection(window.keyField(), () -> restoreWindow(job, window, member));
+        }
+    }
+
+    private static void restoreWindow(JobSpec job, JobSpec.Window window, BenchmarkMember member) {
+        WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN);
+        group.skipThrough(member.getWatermark());
+        int fetchedBytes = 0;
+        for (byte[] batch : listBatches(member, window.stageId(), group.getHistoryMs())) {
+            group.applyChangelog(batch, 0, batch.length);
+            fetchedBytes += batch.length;
+            if (fetchedBytes >= FETCH_BYTES) {
+                countEntries(group, getTimestamp(batch));
+                fetchedBytes = 0;
+            }
+        }
+        countEntries(group, member.getWatermark());
+    }
+
+    private static void countEntries(WindowKeyGroup group, long watermark) {
+        while (!group.emit(watermark, BenchmarkMember.MAX_WORK, (keyGroup, batch, offset, length) -> {})) {
+            // Each call does a bounded amount of work.
+        }
+    }
+
+    private static List<byte[]> listBatches(BenchmarkMember member, int stageId, long historyMs) {
+        return member.getChangelog(stageId).stream()
+                .filter(batch -> getTimestamp(batch) > member.getWatermark() - historyMs)
+                .toList();
+    }
+
+    private static long getTimestamp(byte[] batch) {
+        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
+    }
+}

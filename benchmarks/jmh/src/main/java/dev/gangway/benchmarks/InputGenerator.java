@@ -1,0 +1,104 @@
+package dev.gangway.benchmarks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.benchmarks.Workload.Option;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.TimestampType;
+
+/** Generates one partition's record batches: 1% duplicates, 20 ms of disorder, Zipf cards and a hot merchant. */
+final class InputGenerator {
+    private static final int RECORDS_PER_BATCH = 25;
+
+    private final Workload workload;
+    private final Compression compression;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ByteWriter value = new ByteWriter(256);
+    private final ByteBuffer batch = ByteBuffer.allocate(1 << 16);
+    private final ByteBuf batches = Unpooled.directBuffer();
+    private long nextOffset;
+
+    InputGenerator(Workload workload) {
+        this.workload = workload;
+        compression = Compression.of(Stream.of(Option.GZIP, Option.LZ4, Option.SNAPPY, Option.ZSTD)
+                        .filter(workload::hasOption)
+                        .map(option -> option.name().toLowerCase(Locale.ROOT))
+                        .findFirst()
+                        .orElse("none"))
+                .build();
+    }
+
+    /** Returns the batches that are appended in {@code durationMs}, in a buffer that the next call overwrites. */
+    ByteBuf generateBatches(long startMs, int durationMs) {
+        batches.clear();
+        int eventCount = durationMs * workload.eventsPerMs();
+        for (int first = 0; first < eventCount; first += RECORDS_PER_BATCH) {
+            long appendTimeMs = startMs + first / workload.eventsPerMs();
+            MemoryRecordsBuilder builder =
+                    MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffset);
+            for (int index = first; index < Math.min(eventCount, first + RECORDS_PER_BATCH); index++) {
+                generateValue(appendTimeMs - random.nextInt(20));
+                builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
+                nextOffset++;
+            }
+            int start = batches.writerIndex();
+            batches.writeBytes(builder.build().buffer());
+            batches.setLong(start + RecordBatches.MAX_TIMESTAMP_OFFSET, appendTimeMs);
+        }
+        return batches;
+    }
+
+    private void generateValue(long eventTimeMs) {
+        long sequence = nextOffset - (random.nextInt(100) == 0 ? random.nextInt(workload.eventsPerMs() * 30_000) : 0);
+        UUID id = new UUID(sequence * 0x9E3779B97F4A7C15L, sequence * 0xBF58476D1CE4E5B9L);
+        long cardRank = workload.hasOption(Option.HOT_CARD) && random.nextBoolean()
+                ? 0
+                : drawZipfRank(workload.getCardCount(), 0.6);
+        long card = cardRank * 2_654_435_761L % 134_217_689;
+        long merchant = random.nextInt(5) == 0 ? 0 : drawZipfRank(workload.getMerchantCount(), 0.9);
+        String cardText = workload.hasOption(Option.STRING_CARDS) ? "card-" + (10_000_000_000_000L + card) : null;
+        int amount = random.nextInt(50_000);
+        value.clear();
+        if (workload.hasOption(Option.JSON)) {
+            String json = "{\"event_id\":\"" + id + "\",\"card_id\":" + (cardText == null ? card : '"' + cardText + '"')
+                    + ",\"merchant_id\":" + merchant + ",\"amount_cents\":" + amount + ",\"event_time\":" + eventTimeMs;
+            value.writeBytes((json + "}").getBytes(UTF_8));
+            return;
+        }
+        if (workload.hasOption(Option.STRING_IDS)) {
+            writeString(id.toString());
+        } else {
+            value.writeLong(id.getMostSignificantBits());
+            value.writeLong(id.getLeastSignificantBits());
+        }
+        if (cardText == null) {
+            value.writeZigzag(card);
+        } else {
+            writeString(cardText);
+        }
+        value.writeZigzag(merchant);
+        value.writeZigzag(amount);
+        value.writeZigzag(eventTimeMs);
+    }
+
+    private void writeString(String text) {
+        value.writeZigzag(text.length());
+        value.writeBytes(text.getBytes(UTF_8));
+    }
+
+    /** Inverts the distribution function of the continuous approximation. */
+    private long drawZipfRank(double keyCount, double exponent) {
+        return (long) Math.pow(1 + random.nextDouble() * (Math.pow(keyCount, 1 - exponent) - 1), 1 / (1 - exponent));
+    }
+}

@@ -1,0 +1,105 @@
+package dev.gangway.benchmarks;
+
+import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One member's share of the standard load of 2M events/s, with deviations. The retention is shortened to the largest
+ * window size, so that both reach their steady state at the same time.
+ */
+public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) {
+    private static final double CLUSTER_EVENTS_PER_MS = 2000;
+    private static final long WINDOW_SIZE_MS = 60_000;
+    private static final String SCHEMA = """
+            {"type": "record", "name": "Authorization", "fields": [
+              {"name": "event_id", "type": %s}, {"name": "card_id", "type": %s}, {"name": "merchant_id", "type": "long"},
+              {"name": "amount_cents", "type": "long"}, {"name": "event_time", "type": "long"}]}""";
+
+    /** A deviation from the standard load. */
+    public enum Option {
+        STANDARD,
+        /** 36-character UUIDs. */
+        STRING_IDS,
+        /** 19 characters that are not a number. */
+        STRING_CARDS,
+        JSON,
+        /** Both stages emit every window, with a slide of 10 s. */
+        EVERY_WINDOW,
+        GZIP,
+        LZ4,
+        SNAPPY,
+        ZSTD,
+        CARDS_10X,
+        RETENTION_10X,
+        WINDOW_10X,
+        /** One card has half of the events. */
+        HOT_CARD,
+        NO_DEDUPLICATION,
+        NO_WINDOWS
+    }
+
+    /** {@code options} has names of {@link Option}, joined with "+". */
+    public static Workload parseWorkload(int eventsPerMs, int keyGroupCount, String options) {
+        return new Workload(
+                eventsPerMs,
+                keyGroupCount,
+                Stream.of(options.split("\\+")).map(Option::valueOf).collect(Collectors.toSet()));
+    }
+
+    boolean hasOption(Option option) {
+        return options.contains(option);
+    }
+
+    double getCardCount() {
+        return 40e6 * getFactor(Option.CARDS_10X) * eventsPerMs / CLUSTER_EVENTS_PER_MS;
+    }
+
+    double getMerchantCount() {
+        return 1e6 * eventsPerMs / CLUSTER_EVENTS_PER_MS;
+    }
+
+    /** The event time after which the state no longer grows. */
+    long getHistoryMs() {
+        return WINDOW_SIZE_MS * Math.max(getFactor(Option.RETENTION_10X), getFactor(Option.WINDOW_10X));
+    }
+
+    JobSpec createJob() {
+        String schema = SCHEMA.formatted(
+                hasOption(Option.STRING_IDS) ? "\"string\"" : "{\"type\": \"fixed\", \"name\": \"Id\", \"size\": 16}",
+                hasOption(Option.STRING_CARDS) ? "\"string\"" : "\"long\"");
+        JobSpec.Format format = hasOption(Option.JSON) ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
+        long retentionMs = WINDOW_SIZE_MS * getFactor(Option.RETENTION_10X);
+        return new JobSpec(
+                "benchmark",
+                1,
+                1,
+                keyGroupCount,
+                new JobSpec.Source(
+                        "input", format, schema, "event_time", 50, 60_000, 2000, 45_000, JobSpec.Mode.LIVE, 0),
+                hasOption(Option.NO_DEDUPLICATION) ? null : new JobSpec.Deduplicate("event_id", retentionMs, "unique"),
+                hasOption(Option.NO_WINDOWS)
+                        ? List.of()
+                        : List.of(createWindow(1, "card_id", 1), createWindow(2, "merchant_id", 100)),
+                "exceptions");
+    }
+
+    private JobSpec.Window createWindow(int stageId, String keyField, long slideMs) {
+        long sizeMs = WINDOW_SIZE_MS * getFactor(Option.WINDOW_10X);
+        boolean everyWindow = hasOption(Option.EVERY_WINDOW);
+        return new JobSpec.Window(
+                stageId,
+                keyField,
+                List.of(sizeMs / 6, sizeMs),
+                List.of("count_10s", "count_60s"),
+                everyWindow ? 10_000 : slideMs,
+                everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
+                keyField);
+    }
+
+    private int getFactor(Option option) {
+        return hasOption(option) ? 10 : 1;
+    }
+}
