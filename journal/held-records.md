@@ -38,7 +38,8 @@ Late events are not combined. The table is drained at 256 KiB, about 6,500 integ
 | No combining for the 1 ms slide, where it rarely finds a pair | 1,700 | 1.51 |
 
 Combining pays for itself even without counting the network. Turning it off adaptively would gain 1 to 2%, and would
-expose a key's owner to the first epochs of a burst, so it was not built.
+expose a key's owner to the first epochs of a burst, so it was not built at first. `CombiningSampler` now does it, with a
+new sample in every epoch; see [operator-cpu.md](operator-cpu.md).
 
 A wrong guess: the first combiner had a fixed index of 128 KiB "that fits the L2 cache", and was the top item of the
 profile at 12%. The state tables evict it in every epoch, so its random probes went to memory. An index that is sized by

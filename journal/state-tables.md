@@ -1,5 +1,7 @@
 # State tables
 
+[operator-cpu.md](operator-cpu.md) later replaced `CountTable` and the restore of ids; this entry describes the first design.
+
 ## Problem
 
 At 2M events/s the job retains 600M ids and about 120M entries per window stage, spread over key groups of 0 to 5M ids.
