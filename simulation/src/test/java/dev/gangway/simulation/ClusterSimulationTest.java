@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fixed seeds. {@code simulation/run-seeds SEED} prints the trace of one that fails. */
 @Execution(ExecutionMode.CONCURRENT)
 class ClusterSimulationTest {
-    private static final int SEED_COUNT = 40;
+    private static final int SEED_COUNT = 80;
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, SEED_COUNT);
@@ -26,7 +26,7 @@ class ClusterSimulationTest {
     }
 
     @ParameterizedTest(name = "seed={0}")
-    @ValueSource(longs = {41, 42, 43})
+    @ValueSource(longs = {81, 82, 83})
     void repeatsTheRunOfASeed(long seed) {
         assertThat(runSeed(seed)).isEqualTo(runSeed(seed));
     }
