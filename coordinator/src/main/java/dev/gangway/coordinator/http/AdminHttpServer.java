@@ -15,15 +15,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API, {@code /metrics} and the web page of one coordinator, on one thread of its own. */
@@ -56,7 +53,9 @@ public final class AdminHttpServer implements AutoCloseable {
      */
     public void start() {
         Address address = config.getListenAddress();
-        SslContext sslContext = config.credentials() == null ? null : createSslContext(config.credentials());
+        TlsCredentials credentials = config.credentials();
+        SslContext sslContext =
+                credentials == null ? null : credentials.createListenerContext(credentials.getTrustManager());
         ChannelFuture bound = new ServerBootstrap()
                 .group(thread)
                 .channel(NioServerSocketChannel.class)
@@ -75,17 +74,6 @@ public final class AdminHttpServer implements AutoCloseable {
         }
         var unused = thread.scheduleAtFixedRate(
                 dashboard::recordSamples, 0, JobHistory.SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-    }
-
-    private static SslContext createSslContext(TlsCredentials credentials) {
-        try {
-            return SslContextBuilder.forServer(credentials.getKeyManager())
-                    .trustManager(credentials.getTrustManager())
-                    .clientAuth(ClientAuth.REQUIRE)
-                    .build();
-        } catch (SSLException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -27,8 +27,7 @@ import java.util.function.Supplier;
  */
 public final class KafkaRequestHandler {
     private static final int MAX_GROUP_COUNT = 1000;
-    private static final int MAX_GROUP_NAME_LENGTH = 255;
-    private static final int MAX_METADATA_LENGTH = 4096;
+
     private static final long MAX_OFFSET_BYTES = 32 << 20;
     private static final int BYTES_PER_OFFSET = 48;
     /** At a limit, groups that have not committed for this long make room. */
@@ -110,8 +109,9 @@ public final class KafkaRequestHandler {
     }
 
     private List<Change> commitOffsets(NodeMessage.CommitOffsets request) {
-        if (request.consumerGroup().length() > MAX_GROUP_NAME_LENGTH) {
-            throw new AdminException(Kind.INVALID, "a group id has at most " + MAX_GROUP_NAME_LENGTH + " characters");
+        if (request.consumerGroup().length() > ConsumerOffset.MAX_GROUP_ID_LENGTH) {
+            throw new AdminException(
+                    Kind.INVALID, "a group id has at most " + ConsumerOffset.MAX_GROUP_ID_LENGTH + " characters");
         }
         request.offsets().forEach(this::validateOffset);
         if (request.offsets().isEmpty()) {
@@ -168,9 +168,9 @@ public final class KafkaRequestHandler {
             throw new AdminException(
                     Kind.NOT_FOUND, "topicId=" + offset.topicId() + " has no partition=" + offset.partition());
         }
-        if (offset.metadata() == null || offset.metadata().length() > MAX_METADATA_LENGTH) {
+        if (offset.metadata() == null || offset.metadata().length() > ConsumerOffset.MAX_METADATA_LENGTH) {
             throw new AdminException(
-                    Kind.INVALID, "offset metadata has at most " + MAX_METADATA_LENGTH + " characters");
+                    Kind.INVALID, "offset metadata has at most " + ConsumerOffset.MAX_METADATA_LENGTH + " characters");
         }
     }
 

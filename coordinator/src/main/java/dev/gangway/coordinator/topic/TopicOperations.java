@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class TopicOperations {
     private static final int MAX_PARTITION_COUNT = 4096;
     private static final int MAX_TOPIC_COUNT = 1000;
-    private static final int MAX_SCHEMA_LENGTH = 256 << 10;
 
     private TopicOperations() {}
 
@@ -140,8 +139,9 @@ public final class TopicOperations {
         if (text == null) {
             return;
         }
-        if (text.length() > MAX_SCHEMA_LENGTH) {
-            throw new AdminException(Kind.INVALID, "the schema is longer than " + MAX_SCHEMA_LENGTH + " characters");
+        if (text.length() > AvroSchemas.MAX_SCHEMA_LENGTH) {
+            throw new AdminException(
+                    Kind.INVALID, "the schema is longer than " + AvroSchemas.MAX_SCHEMA_LENGTH + " characters");
         }
         try {
             AvroSchemas.parseSchema(text);

@@ -20,7 +20,7 @@ public final class ShardStore {
     private final ShardLog log;
     private final ShardState state = new ShardState();
     private final ShardIndex index = new ShardIndex();
-    private final BatchReader reader;
+    private final StoredBatchReader reader;
     private final Deque<EntryEffect> uncommittedEffects = new ArrayDeque<>();
 
     /** Sealed segments without an index file, ascending. An index file implies a committed and synced segment. */
@@ -35,7 +35,7 @@ public final class ShardStore {
         allocator = environment.network().getAllocator();
         this.files = files;
         log = new ShardLog(environment, files, listener);
-        reader = new BatchReader(files, log, index);
+        reader = new StoredBatchReader(files, log, index);
     }
 
     /** Takes ownership of a sealed entry that continues the log. */
@@ -141,7 +141,7 @@ public final class ShardStore {
         return index;
     }
 
-    public BatchReader getReader() {
+    public StoredBatchReader getReader() {
         return reader;
     }
 }

@@ -1,8 +1,8 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.partition.BatchReader;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardState;
+import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.storage.Buffers;
@@ -33,7 +33,7 @@ final class InputWriter {
     private final int topicId;
     private final MedianClock clock;
     private final OutageDetector outages;
-    private final ProducerActivity activity;
+    private final ProducerAppendTimes activity;
     private final AbsentProducers absentProducers;
 
     /** The last append time of each producer that appended shortly before this term, and has sent nothing in it. */
@@ -53,7 +53,7 @@ final class InputWriter {
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
-        activity = new ProducerActivity(topic, shardId);
+        activity = new ProducerAppendTimes(topic, shardId);
         absentProducers = services.absentProducers();
         absentProducerTimesMs = state.getProducers().findLastAppendTimes(AbsentProducers.MAX_PRODUCER_COUNT);
         lastOutageNs = node.getNanoTime();
@@ -112,7 +112,7 @@ final class InputWriter {
             attributes |= RecordBatches.ABSENT_PRODUCER_FLAG;
         }
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
-        entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
+        entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
         entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
         entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));

@@ -1,8 +1,8 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.partition.BatchReader;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardState;
+import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -64,7 +64,7 @@ final class JobWriter {
                     ? repeatedOffset
                     : partitions.getNextOffset(partitions.findSlot(topicId, partition));
             entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
-            entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
+            entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
             nextOffsetByKey.put(
                     key, Long.valueOf(baseOffset + entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1));
         }

@@ -42,7 +42,7 @@ class LargePositionTest implements ShardLog.Listener {
         for (int index = 0; index < BATCH_COUNT; index++) {
             ByteBuf batch = TestBatches.create(-1, -1, -1, RECORDS_PER_BATCH, index, index, 0)
                     .setLong(RecordBatches.BASE_OFFSET_OFFSET, firstOffset + (long) index * RECORDS_PER_BATCH)
-                    .setInt(RecordBatches.LEADER_EPOCH_OFFSET, BatchReader.NO_LEADER_EPOCH);
+                    .setInt(RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
             ByteBuf entry = allocateEntry(EntryType.INPUT_BATCH)
                     .writeInt(TOPIC_ID)
                     .writeInt(0)
@@ -111,7 +111,7 @@ class LargePositionTest implements ShardLog.Listener {
     }
 
     private List<TestBatches.Batch> readBatches(ShardStore store, long offset) {
-        CompletableFuture<BatchReader.Result> result = new CompletableFuture<>();
+        CompletableFuture<StoredBatchReader.Result> result = new CompletableFuture<>();
         store.getReader().readBatches(BatchQuery.fromOffset(0, offset, 1 << 20), result::complete);
         simulator.runUntil(result::isDone, Duration.ofSeconds(5));
         List<TestBatches.Batch> batches = TestBatches.parse(result.join().data());

@@ -6,6 +6,8 @@ import org.apache.avro.Schema;
 
 /** The rules for Avro input schemas that job validation and the formats share. */
 public final class AvroSchemas {
+    public static final int MAX_SCHEMA_LENGTH = 256 << 10;
+
     private AvroSchemas() {}
 
     /** Throws {@link org.apache.avro.AvroRuntimeException} if {@code text} is not a valid schema. */

@@ -15,7 +15,7 @@ public final class JobSpecValidator {
     private static final int MAX_WINDOW_COUNT = 32;
     private static final int MAX_SIZE_COUNT = 16;
     private static final int MAX_FIELD_NAME_LENGTH = 256;
-    private static final int MAX_SCHEMA_LENGTH = 256 << 10;
+
     private static final long MAX_DURATION_DAYS = 3650;
     private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}");
@@ -90,7 +90,10 @@ public final class JobSpecValidator {
         if (text == null) {
             throw new InvalidJobException(path, "missing; name an Avro schema file, or set source.format to json");
         }
-        checkRule(text.length() <= MAX_SCHEMA_LENGTH, path, "expected at most " + MAX_SCHEMA_LENGTH + " characters");
+        checkRule(
+                text.length() <= AvroSchemas.MAX_SCHEMA_LENGTH,
+                path,
+                "expected at most " + AvroSchemas.MAX_SCHEMA_LENGTH + " characters");
         Schema parsed;
         try {
             parsed = AvroSchemas.parseSchema(text);

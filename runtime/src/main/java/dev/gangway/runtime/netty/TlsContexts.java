@@ -1,12 +1,10 @@
 package dev.gangway.runtime.netty;
 
 import dev.gangway.runtime.tls.TlsCredentials;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 
 /**
  * The three uses of a node's certificate.
@@ -19,8 +17,8 @@ record TlsContexts(SslContext nodeListener, SslContext clientListener, SslContex
     static TlsContexts create(TlsCredentials credentials) {
         try {
             return new TlsContexts(
-                    createListenerContext(credentials, credentials.getNodeTrustManager()),
-                    createListenerContext(credentials, credentials.getTrustManager()),
+                    credentials.createListenerContext(credentials.getNodeTrustManager()),
+                    credentials.createListenerContext(credentials.getTrustManager()),
                     SslContextBuilder.forClient()
                             .keyManager(credentials.getKeyManager())
                             .trustManager(credentials.getNodeTrustManager())
@@ -29,13 +27,5 @@ record TlsContexts(SslContext nodeListener, SslContext clientListener, SslContex
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static SslContext createListenerContext(TlsCredentials credentials, TrustManager trustManager)
-            throws SSLException {
-        return SslContextBuilder.forServer(credentials.getKeyManager())
-                .trustManager(trustManager)
-                .clientAuth(ClientAuth.REQUIRE)
-                .build();
     }
 }

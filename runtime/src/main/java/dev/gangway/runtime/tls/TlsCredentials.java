@@ -1,8 +1,11 @@
 package dev.gangway.runtime.tls;
 
 import dev.gangway.runtime.Role;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,6 +18,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -63,6 +67,18 @@ public final class TlsCredentials {
     /** The roles of this side's own certificate. */
     public Set<Role> getRoles() {
         return roles;
+    }
+
+    /** For a port, which requires a certificate that {@code peerTrustManager} trusts. */
+    public SslContext createListenerContext(TrustManager peerTrustManager) {
+        try {
+            return SslContextBuilder.forServer(keyManager)
+                    .trustManager(peerTrustManager)
+                    .clientAuth(ClientAuth.REQUIRE)
+                    .build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** For a connection to a node. */

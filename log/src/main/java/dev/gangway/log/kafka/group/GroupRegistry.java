@@ -5,6 +5,7 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * time. All groups are dropped when the topology changes, since another node may have served them in between.
  */
 public final class GroupRegistry {
-    private static final int MAX_GROUP_ID_LENGTH = 255;
+
     private static final int MAX_GROUP_COUNT = 1024;
     private static final long MAX_TOTAL_BYTES = 64 << 20;
     private static final long TICK_INTERVAL_NS = 100_000_000;
@@ -60,7 +61,9 @@ public final class GroupRegistry {
         if (!request.hasRole(Role.CONSUME)) {
             return Errors.GROUP_AUTHORIZATION_FAILED;
         }
-        return groupId.isEmpty() || groupId.length() > MAX_GROUP_ID_LENGTH ? Errors.INVALID_GROUP_ID : Errors.NONE;
+        return groupId.isEmpty() || groupId.length() > ConsumerOffset.MAX_GROUP_ID_LENGTH
+                ? Errors.INVALID_GROUP_ID
+                : Errors.NONE;
     }
 
     /** Calls exactly one of {@code onGroup} and {@code onError}. */

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Handles OffsetCommit and OffsetFetch. Offsets are never cached: the coordinators hold the only copy. */
 public final class OffsetHandler {
-    private static final int MAX_METADATA_LENGTH = 4096;
 
     /** A commit has to fit into one entry of the metadata log. */
     private static final int MAX_OFFSETS_PER_COMMIT = 1 << 14;
@@ -86,7 +85,7 @@ public final class OffsetHandler {
                     result.setErrorCode(groupError.code());
                 } else if (topic == null) {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-                } else if (metadata.length() > MAX_METADATA_LENGTH) {
+                } else if (metadata.length() > ConsumerOffset.MAX_METADATA_LENGTH) {
                     result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
                 } else if (offsets.size() == MAX_OFFSETS_PER_COMMIT) {
                     result.setErrorCode(Errors.INVALID_COMMIT_OFFSET_SIZE.code());

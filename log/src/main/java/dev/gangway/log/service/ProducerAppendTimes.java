@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** When each producer last appended to each partition of one input shard, and on which connection. Not replicated. */
-final class ProducerActivity {
+final class ProducerAppendTimes {
     private static final long ALL_PARTITIONS_PERIOD_MS = 200;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -29,7 +29,7 @@ final class ProducerActivity {
         }
     }
 
-    ProducerActivity(TopicInfo topic, int shardId) {
+    ProducerAppendTimes(TopicInfo topic, int shardId) {
         int[] partitions = IntStream.range(0, topic.partitionCount())
                 .filter(partition -> topic.findShardId(partition) == shardId)
                 .toArray();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Finds and reads the batches that are visible when a call begins. Callbacks may run inside the call. They receive null
  * if a file is damaged, which also requests its repair, or if the store has closed.
  */
-public final class BatchReader {
+public final class StoredBatchReader {
     /** Stored in every batch's leader epoch field, which the batch checksum does not cover. */
     public static final int NO_LEADER_EPOCH = -1;
 
@@ -30,7 +30,7 @@ public final class BatchReader {
     /** The receiver owns {@code data}. {@code lastBatch} is null if it is empty. */
     public record Result(ByteBuf data, @Nullable StoredBatch lastBatch) {}
 
-    BatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
+    StoredBatchReader(ShardFiles files, ShardLog log, ShardIndex index) {
         this.files = files;
         this.log = log;
         this.index = index;
