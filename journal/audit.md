@@ -1,0 +1,58 @@
+# Code audit
+
+A model that had written none of the code read it, to find what the tests and simulations could not: wrong assumptions about a dependency,
+and paths that no scenario generates. It read the modules `worker`, `runtime`, `shuffle`, `log` and `operators` almost in full, and most of `coordinator` and
+`cli`. It did not read `placement`, the web page, the job file parser, `verifier` or `benchmarks`. Code that changed later was read only in part.
+
+## What was checked against what
+
+| code | against | result |
+|---|---|---|
+| Kafka endpoint | kafka-clients 4.2 and librdkafka 2.0.2 in tests; the Java `TransactionManager` source; librdkafka's issue threads | faults 4 and 7 |
+| consensus | Ratis 3.3.0 sources: every `force` and rename in `ratis-server` | fault 5. Ratis syncs no directory, see below |
+| Netty buffers | ownership of every buffer by reading; a cluster with `leakDetection.level=paranoid` | no leak in 60,000 events with two jobs, a killed and a paused log node, a killed worker, a cancel and a topic deletion |
+| files | the order of write, fsync, rename and directory fsync, and a failed fsync, by reading | no fault in `runtime.file` or the log |
+| undo, restore, preload, window feed, source pacer | their invariants, by reading | no path to a wrong row. Faults 1 and 2 halt a worker |
+
+## Faults
+
+Faults 1, 2, 3, 5 and 7 were found by reading, and were not reproduced on real processes. Faults 1 to 4 and 6 have regression tests.
+
+1. **Canceling a job could halt a worker.** The topology without the job's changelogs arrives just before `Abort`. A standby's timer in between looked up
+   the deleted topic and threw. The seeded scenarios never cancel a job or remove a stage. Such a read is now dropped.
+2. **A backfill with a wrong schema had no memory bound.** Only valid events advance its watermark, so every exception row was held, and those rows
+   were not counted as state. Each worker in turn would have run out of heap. The rows now count, and the job fails with the cause once a partition holds
+   too many at one watermark. Advancing the watermark artificially was rejected: it would write billions of identical rows in place of one reason.
+3. **Kafka clients were bounded one by one.** 4,096 connections could hold gigabytes of direct memory, for example when many consumers woke for one
+   commit, and a frame could grow to 64 MiB before the 16 MiB limit applied. Incomplete requests, waiting requests and unsent responses now have a limit
+   per node. Refusing whoever exceeds a limit would let a few stalled clients exclude all others, so the largest holder is closed. The first version
+   reserved 8 MiB for each fetch; 16 slow consumers would then have been disconnected in turn, so a fetch now gets a sixteenth of what remains.
+4. **A transactional Java producer got no explanation.** The client drops the message of `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`. It shows that of
+   `CLUSTER_AUTHORIZATION_FAILED`, which librdkafka also treats as fatal.
+5. **A coordinator deleted its older log before the newer one was durable.** After a process crash the newer one may be only in the page cache. It is now synced first.
+6. **Metadata with a missing field decoded to null or 0.** It is now refused with the field's name. This showed that the stored-data fixture was older than
+   the standby field. No release had written that format, so the fixture was created again.
+7. **Not fixed: a forgotten librdkafka producer must restart.** After 7 idle days, or above 50,000 pairs in a shard, its next batch is out of order. Kafka
+   accepts any sequence from an unknown producer. Doing so would let a new producer's second batch overtake its first in a failover, which is far more common.
+   A creation time in the producer id would tell the two apart, but leaves fewer random bits, and a collision drops records silently. The error loses nothing.
+
+Ratis creates and renames segment files without syncing their directory. The reader accepts a segment under either name, and ext4 and XFS make a new file's name durable
+with the file. POSIX does not promise that.
+
+## Counters
+
+| counter | test |
+|---|---|
+| epochs across 2^31 and 2^32, with faults and a recount | `LargeEpochTest` (new) |
+| log positions, offsets and terms across 2^31, 2^32, 2^53 and 2^62 | `LargePositionTest` (new) |
+| producer sequence numbers | `ProducerTest` |
+| positions in the id index | `IdSetTest` |
+| relative times | `OperatorLimitsTest` |
+
+The new tests found nothing. No test runs a worker on input offsets above 2^32; they are `long` throughout.
+
+## Design
+
+No file had a second job. `duplicates` reported almost only runs of the same shape, such as option declarations. Merged: a shard's majority, the TLS listener
+context, and three limits that stood twice. Eight class names stood for two engine classes each, and were made distinct. Two decompressors remain on purpose: the log
+validates with Kafka's own codecs, which proves that a consumer can read the batch, and the worker's allocates nothing per batch.
