@@ -16,12 +16,15 @@ public interface Consumers {
     /**
      * The limits of one consumer.
      *
+     * @param maxResponseBytes a busy consumer reads one socket buffer per poll, so a large response can exceed the
+     *     request timeout on every retry
      * @param maxWaitMs a pending fetch delays that of a resumed partition, so a consumer that pauses partitions needs a
      *     short wait
      * @param maxPollGapMs added to the request timeout, which also runs while nobody polls. An expired fetch is discarded
      *     with its connection
      */
-    record FetchLimits(int maxPollRecords, int maxPartitionBytes, int maxWaitMs, int maxPollGapMs) {}
+    record FetchLimits(
+            int maxPollRecords, int maxPartitionBytes, int maxResponseBytes, int maxWaitMs, int maxPollGapMs) {}
 
     Consumer<byte[], byte[]> createConsumer(FetchLimits limits);
 
@@ -41,7 +44,7 @@ public interface Consumers {
                         "fetch.max.wait.ms",
                         limits.maxWaitMs(),
                         "fetch.max.bytes",
-                        8 << 20,
+                        limits.maxResponseBytes(),
                         "max.poll.records",
                         limits.maxPollRecords(),
                         "max.partition.fetch.bytes",

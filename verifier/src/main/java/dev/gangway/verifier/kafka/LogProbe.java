@@ -27,7 +27,7 @@ public final class LogProbe implements AutoCloseable {
     /** The smallest and the largest time, over all partitions, that a row topic has reached. */
     public record RowTimes(long minMs, long maxMs) {}
 
-    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(4000, 64 << 10, 5, 0);
+    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(4000, 64 << 10, 8 << 20, 5, 0);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final Map<TopicPartition, ConsumerRecord<byte[], byte[]>> lastRecords = new HashMap<>();

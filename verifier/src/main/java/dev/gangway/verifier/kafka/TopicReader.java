@@ -18,7 +18,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Reads a share of one topic's partitions from their beginning, in steps that keep them aligned in time. */
 public final class TopicReader implements AutoCloseable {
-    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(4000, 512 << 10, 5, 10_000);
+    private static final Consumers.FetchLimits FETCH_LIMITS =
+            new Consumers.FetchLimits(4000, 512 << 10, 8 << 20, 5, 10_000);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private static final class Cursor {

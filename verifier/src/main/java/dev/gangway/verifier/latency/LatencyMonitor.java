@@ -27,7 +27,8 @@ import org.apache.kafka.common.TopicPartition;
  * so a recount that falls behind adds no latency.
  */
 public final class LatencyMonitor implements AutoCloseable {
-    private static final Consumers.FetchLimits FETCH_LIMITS = new Consumers.FetchLimits(50_000, 1 << 20, 100, 0);
+    private static final Consumers.FetchLimits FETCH_LIMITS =
+            new Consumers.FetchLimits(50_000, 1 << 20, 1 << 20, 100, 0);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final long GC_SAMPLE_INTERVAL_MS = 100;
 
