@@ -203,7 +203,8 @@ public final class LocalCluster {
         List<StartedNode> startedNodes = new ArrayList<>();
         try {
             for (NodeConfig node : stoppedNodes) {
-                startedNodes.add(processes.startProcess(node, sizing.listJvmOptions(node.role())));
+                startedNodes.add(processes.startProcess(
+                        node, sizing.listJvmOptions(node.role()), sizing.isCrowdedWorker(node.role())));
             }
         } catch (IOException error) {
             startedNodes.forEach(node -> node.process().destroyForcibly());

@@ -27,6 +27,10 @@ import java.util.Optional;
 final class NodeProcesses {
     private static final int MAX_REPORTED_LOG_BYTES = 4000;
 
+    /** Linux weighs sessions against each other where autogroups are on, and threads otherwise, so this lowers both. */
+    private static final List<String> LOW_PRIORITY_COMMAND =
+            List.of("sh", "-c", "{ echo 10 >/proc/self/autogroup; } 2>/dev/null; exec nice -n 10 \"$@\"", "sh");
+
     private final ClusterDirectory directory;
     private final String markerPrefix;
 
@@ -68,7 +72,7 @@ final class NodeProcesses {
     }
 
     /** The process gets its own session and none of the caller's streams, so it outlives the caller's terminal. */
-    StartedNode startProcess(NodeConfig config, List<String> jvmOptions) throws IOException {
+    StartedNode startProcess(NodeConfig config, List<String> jvmOptions, boolean lowPriority) throws IOException {
         Path configFile = directory.getConfigFile(config.id());
         Path logFile = directory.getLogFile(config.id());
         PrivateFiles.createDirectories(configFile.resolveSibling(""));
@@ -76,8 +80,11 @@ final class NodeProcesses {
         PrivateFiles.createDirectories(directory.getDataDirectory(config.id()));
         NodeConfigFile.writeConfig(configFile, config);
 
-        List<String> command = new ArrayList<>(
-                List.of("setsid", Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        if (lowPriority) {
+            command.addAll(LOW_PRIORITY_COMMAND);
+        }
+        command.addAll(List.of(Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
         command.addAll(Installation.listNodeJvmOptions(config.role()));
         command.addAll(jvmOptions);
         command.addAll(List.of(NodeMain.class.getName(), configFile.toString()));
