@@ -64,14 +64,15 @@ segment, and fills each segment once. The final pass takes about 12 ns per id in
 | Prefetching the records of added entries; committed, then removed | 1,435, 1,587, 1,371 | 1,493, 1,606, 1,436; restore unchanged |
 | Buckets of 16 ms | 1,237, 1,431, 1,368 | 1,275, 1,424, 1,374 |
 | Segment sizes in the directory, so that a prefetch skips the header | 1,433, 1,151, 1,111 | 1,423, 1,124, 1,111; no gain at ten times the retention either |
+| Loading a new bucket of held records before it is written | 1,233, 1,201, 1,118 | 1,230, 1,187, 1,099 |
 | `-XX:UseAVX=2` (separate JVMs) | 1,413, 1,446, 1,072 | 1,850, 1,668, 1,593 |
 
 Wrong guesses:
 
 - We expected 80 ns from shorter prefetch loops, reasoning that the reorder buffer limits the overlap. The gain was about 18, so the limit is elsewhere.
 - We expected the write barrier's fence to be a main cost. It was at most 3%.
-- The profile blamed `Key.setContent` and `HeldBytes.addRecord` for 50 to 70 ns each. The disassembly showed the samples on the instruction after a
-  call; they went away with the short `arraycopy` calls nearby.
+- The profile blames `HeldBytes.addRecord` for about 50 ns. Removing its map update changed the source from 197 to 192 ns, so those samples belong to
+  neighboring inlined code. We then suspected store misses on a new bucket, but loading it first gained nothing. The cause is unknown.
 
 Only reasoned about:
 
