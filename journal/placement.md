@@ -9,6 +9,8 @@ has 12 key groups in its three keyed stages.
 | give everything to a spare worker | 12, on a JVM that has compiled nothing | none later |
 | scatter, then even out with a planned move (chosen) | at most 1 per stage; the test requires at least 10 receivers | some members carry 5 key groups instead of 4 until a second, preloaded restart |
 
+Lost key groups now go to their standbys, which are scattered in the same way; see [recovery](recovery.md).
+
 These are counts, not timings. If over a third of a stage is lost, scattering would leave survivors with half again their memory while every member
 restores anyway, so the assignment is balanced at once.
 
