@@ -61,8 +61,8 @@ These changes were made together, and none was measured by itself:
 
 ## Planned moves
 
-From the last old commit to the first new one, drains, growing back and rebalancing took 60 to 200 ms in most runs, the worst 220 ms. Moves off
-a slow worker took up to 365 ms, which includes its own delay. One move back to a worker that was still slow took 1.5 s. Consumers saw 82 and 136 ms
+From the last old commit to the first new one, drains, growing back and rebalancing took 59 to 215 ms in 19 moves. Moves off
+a slow worker took up to 372 ms, which includes its own delay. One move back to a worker that was still slow took 1.5 s. Consumers saw 82 and 136 ms
 for a worker's drain and removal, and once 365 ms for growing back. Draining a log node or the active coordinator stalled consumers for 400 to 840 ms,
 which misses the goal of 250 ms; after a log leader change the watermark itself waits 250 ms.
 
@@ -80,7 +80,7 @@ Every run in this table was recounted and exact, except the last.
 | all workers paused for 15 s at 120,000 events/s | first commit 1 s after they resumed, caught up after 4.8 s |
 | all workers killed, 12M ids | stall 9.1 s: 3.1 s to start the processes, 2.4 s to the first commit, 3.8 s for windows |
 | a worker killed every 15 s | excluded at the third kill |
-| one of 25 workers stopped for 250 of every 280 ms | moved out after 15 s, with one restart |
+| one of 25 workers stopped for 250 of every 280 ms | moved out after 14 s, with one restart |
 | 300,000 events/s with 12 nodes on 2 cores and a shared disk | latency reached 75 s; no exclusion, leader change or restart |
 
 ## What failed

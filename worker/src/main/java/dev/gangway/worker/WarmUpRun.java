@@ -14,12 +14,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one input partition of a job through a private group of one member, which has empty state and writes nothing. A
  * data loop that has never had tasks thus loads and compiles their code before a whole group waits for it.
  */
 final class WarmUpRun {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUpRun.class);
     private static final int KEY_GROUP_COUNT = 4;
     private static final int MAX_EPOCH_COUNT = 600;
     private static final long MAX_RECORD_COUNT = 300_000;
@@ -55,6 +58,7 @@ final class WarmUpRun {
         if (!finished) {
             finished = true;
             timeoutTimer.cancel();
+            LOG.info("Warmed up on recordCount={}", member.readMetrics(0).onTimeCount());
             member.close();
             completionListeners.forEach(Runnable::run);
         }
