@@ -23,9 +23,9 @@ from .tools import Tools
 from .usage import compute_usage, measure_directory_bytes, take_snapshot
 
 # A preallocated heap keeps page faults and heap growth out of the schedule and the timestamps.
-LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch"
+LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
 LOAD_HEAP_MIB_PER_PRODUCER = 512
-LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch"
+LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
 STATUS_LEAD_S = 2
 RECOUNT_NICENESS = 5
