@@ -180,11 +180,11 @@ public final class AttemptMetrics {
     }
 
     private @Nullable String findSlowestWorker() {
-        Tally tally = new Tally();
+        VoteCounter votes = new VoteCounter();
         for (long member : lastReporters.toSortedArray()) {
-            tally.addVotes(getWorkerId((int) member), 1);
+            votes.addVotes(getWorkerId((int) member), 1);
         }
-        return tally.findLeader();
+        return votes.findMostVotedNode();
     }
 
     private String getWorkerId(int memberIndex) {

@@ -32,7 +32,7 @@ public final class Execution {
     private final Runnable failureListener;
     private final long startMs;
     private final int earlierErrorCount;
-    private final Tally suspects = new Tally();
+    private final VoteCounter suspects = new VoteCounter();
     private final BrokenLinks brokenLinks;
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
@@ -183,13 +183,14 @@ public final class Execution {
             reportedError = cause;
             int doublingCount = getAgeMs() > STABLE_PERIOD_MS ? 0 : earlierErrorCount;
             clock.scheduleMs(
-                    Math.min(MAX_REPORT_DELAY_MS, REPORT_DELAY_MS << doublingCount), () -> blameSuspect(cause));
+                    Math.min(MAX_REPORT_DELAY_MS, REPORT_DELAY_MS << doublingCount),
+                    () -> failWithMostVotedWorker(cause));
         }
     }
 
-    private void blameSuspect(String cause) {
+    private void failWithMostVotedWorker(String cause) {
         if (failure == null && !stopped) {
-            String workerId = requireNonNull(suspects.findLeader());
+            String workerId = requireNonNull(suspects.findMostVotedNode());
             WorkerSession suspect = membership.findLiveWorker(workerId);
             if (suspect != null && brokenLinks.isHostAffected(suspect.getHost())) {
                 excludeHost(suspect.getHost(), cause);

@@ -22,7 +22,7 @@ final class SlowWorkerDetector {
 
     private final AttemptDriver driver;
     private final List<TaskGroup.Member> members;
-    private Tally votes = new Tally();
+    private VoteCounter votes = new VoteCounter();
     private int voteCount;
     private int sampleCount;
 
@@ -42,10 +42,10 @@ final class SlowWorkerDetector {
         if (++sampleCount < SAMPLE_COUNT) {
             return null;
         }
-        String leader = votes.findLeader();
+        String leader = votes.findMostVotedNode();
         boolean outlier = leader != null
                 && votes.getVotes(leader) >= Math.max(MIN_SAMPLE_SHARE * SAMPLE_COUNT, MIN_VOTE_SHARE * voteCount);
-        votes = new Tally();
+        votes = new VoteCounter();
         voteCount = 0;
         sampleCount = 0;
         return outlier ? leader : null;
@@ -75,7 +75,7 @@ final class SlowWorkerDetector {
 
     /** What a slow worker says about itself is out of date, so only the others' waits identify it. */
     private @Nullable String findMostAwaitedWorker(Collection<MemberProgress> progress) {
-        Tally awaited = new Tally();
+        VoteCounter awaited = new VoteCounter();
         for (MemberProgress member : progress) {
             if (member.stalledMs() >= MIN_WAIT_MS) {
                 member.waitingFor()
@@ -83,7 +83,7 @@ final class SlowWorkerDetector {
                                 nodeId, 1.0 / member.waitingFor().size()));
             }
         }
-        String nodeId = awaited.findLeader();
+        String nodeId = awaited.findMostVotedNode();
         return driver.getWorkerIds().contains(nodeId) ? nodeId : null;
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the live node that blocks or slows an attempt, from what its members say they wait for.
  *
- * <p>Every member soon waits for a blocked one, so the culprit is a member that waits for nobody, or else the worker that
+ * <p>Every member soon waits for a blocked one, so the cause is a member that waits for nobody, or else the worker that
  * the most members wait for. Nothing is blamed while the log or this coordinator is the cause. Only an outlier
  * is blamed: on overloaded hosts all timeouts grow with the delays that the attempt has recently survived.
  */
@@ -88,7 +88,7 @@ final class StallMonitor {
         if (!driver.isStarted()) {
             return nowMs - lastProgressMs < PREPARE_TIMEOUT_MS || membership.isIncomplete()
                     ? null
-                    : blameWorker(
+                    : excludeWorker(
                             driver.getUnpreparedWorkers().iterator().next(),
                             "did not prepare within " + PREPARE_TIMEOUT_MS + " ms");
         }
@@ -96,7 +96,7 @@ final class StallMonitor {
         if (!listLogWaiters(LOG_WAIT_TIMEOUT_MS).isEmpty()) {
             return nowMs - logHealthySinceMs >= logTimeoutMs
                             && !listLogWaiters(logTimeoutMs).isEmpty()
-                    ? blameLogWait(listLogWaiters(logTimeoutMs / OUTLIER_FACTOR), nowMs - lastProgressMs)
+                    ? handleLogWait(listLogWaiters(logTimeoutMs / OUTLIER_FACTOR), nowMs - lastProgressMs)
                     : null;
         }
         long stallMs = nowMs - Math.max(lastProgressMs, logHealthySinceMs);
@@ -104,7 +104,7 @@ final class StallMonitor {
             String workerId = findBlockingWorker();
             return workerId == null
                     ? null
-                    : blameWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
+                    : excludeWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
         }
         sampleSlowWorker(nowMs);
         return null;
@@ -149,9 +149,9 @@ final class StallMonitor {
      * then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
      * the log is overloaded.
      */
-    private @Nullable AttemptFailure blameLogWait(List<MemberProgress> waiting, long stallMs) {
-        Tally logNodes = new Tally();
-        Tally workers = new Tally();
+    private @Nullable AttemptFailure handleLogWait(List<MemberProgress> waiting, long stallMs) {
+        VoteCounter logNodes = new VoteCounter();
+        VoteCounter workers = new VoteCounter();
         for (MemberProgress progress : waiting) {
             progress.waitingFor().stream().filter(this::isLogNode).forEach(nodeId -> {
                 logNodes.addVotes(nodeId, 1);
@@ -160,12 +160,12 @@ final class StallMonitor {
         }
         logHealthySinceMs = clock.getTimeMs();
         Exclusions exclusions = membership.getExclusions();
-        String logNodeId = requireNonNull(logNodes.findLeader());
+        String logNodeId = requireNonNull(logNodes.findMostVotedNode());
         boolean leadersCanMove = membership.getLogNodes().size() > 1
                 && logNodes.countNodes() == 1
                 && membership.getLogNodes().stream().noneMatch(node -> exclusions.isExcluded(node.getNodeId()));
         if (!leadersCanMove && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
-            return blameWorker(requireNonNull(workers.findLeader()), "cannot reach log node " + logNodeId);
+            return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         }
         boolean outlier = logNodes.countNodes() == 1 || stallMs >= MAX_OUTLIER_TIMEOUT_MS;
         if (outlier && membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId)) {
@@ -176,8 +176,8 @@ final class StallMonitor {
     }
 
     private @Nullable String findBlockingWorker() {
-        Tally hung = new Tally();
-        Tally awaited = new Tally();
+        VoteCounter hung = new VoteCounter();
+        VoteCounter awaited = new VoteCounter();
         for (int member = 0; member < driver.getGroup().members().size(); member++) {
             if (driver.getCollector().isAhead(member)) {
                 continue;
@@ -193,7 +193,7 @@ final class StallMonitor {
                 }
             }
         }
-        return hung.countNodes() > 0 ? hung.findLeader() : awaited.findLeader();
+        return hung.countNodes() > 0 ? hung.findMostVotedNode() : awaited.findMostVotedNode();
     }
 
     /** Excludes a worker that is the bottleneck for 10 s. The scheduler then moves its tasks in a planned move. */
@@ -209,7 +209,7 @@ final class StallMonitor {
         }
     }
 
-    private AttemptFailure blameWorker(String workerId, String cause) {
+    private AttemptFailure excludeWorker(String workerId, String cause) {
         membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause);
         return new AttemptFailure(workerId, "worker " + workerId + " " + cause, false);
     }

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts votes for nodes. */
-final class Tally {
+final class VoteCounter {
     private final Map<String, Double> votes = new TreeMap<>();
 
     void addVotes(String nodeId, double count) {
@@ -22,7 +22,7 @@ final class Tally {
 
     /** The node with the most votes; of several, the one with the smallest id. */
     @Nullable
-    String findLeader() {
+    String findMostVotedNode() {
         return votes.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
