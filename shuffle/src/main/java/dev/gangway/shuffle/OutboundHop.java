@@ -25,7 +25,7 @@ final class OutboundHop {
     private static final int FRAME_BYTES = 64 << 10;
 
     /** The message budget: without barriers, a hop sends at most one partial frame in this time. */
-    private static final long FLUSH_INTERVAL_PER_PEER_NS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long FLUSH_INTERVAL_PER_PEER_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private final ShuffleLinks links;
     private final int round;

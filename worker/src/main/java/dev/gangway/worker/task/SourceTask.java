@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceTask {
     static final int ROUND = 0;
 
-    private static final long MAX_FETCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_FETCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
     /** A restart replays at most this many epochs more, and a commit record is this many times smaller. */
     private static final int CHECKPOINT_INTERVAL_EPOCHS = 8;
