@@ -244,6 +244,20 @@ class WorkerFailureTest {
     }
 
     @Test
+    void stallTimeoutStartsWhenALongRestoreEnds() {
+        SimulatedCluster cluster = startJob(4, 4);
+        cluster.behavior.hungWorker = "worker-1";
+        cluster.behavior.restoring = true;
+        cluster.runForMs(20_000);
+        cluster.behavior.restoring = false;
+        cluster.runForMs(1_000);
+        cluster.behavior.hungWorker = null;
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
+    }
+
+    @Test
     void errorOfTheOnlyWorkerRestartsWithBackoff() {
         SimulatedCluster cluster = startJob(1, 1);
         for (int round = 0; round < 400; round++) {

@@ -48,6 +48,7 @@ final class StallMonitor {
     private final long firstEpoch;
     private long completeEpoch;
     private long lastProgressMs;
+    private long lastRestoreProgressMs;
     private long logHealthySinceMs;
 
     StallMonitor(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
@@ -60,6 +61,7 @@ final class StallMonitor {
         firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
         completeEpoch = driver.getCollector().getCompleteEpoch();
         lastProgressMs = clock.getTimeMs();
+        lastRestoreProgressMs = lastProgressMs;
         logHealthySinceMs = lastProgressMs;
     }
 
@@ -99,7 +101,10 @@ final class StallMonitor {
                     ? handleLogWait(listLogWaiters(logTimeoutMs / OUTLIER_FACTOR), nowMs - lastProgressMs)
                     : null;
         }
-        long stallMs = nowMs - Math.max(lastProgressMs, logHealthySinceMs);
+        if (isRestoreAdvancing()) {
+            lastRestoreProgressMs = nowMs;
+        }
+        long stallMs = nowMs - Math.max(Math.max(lastProgressMs, lastRestoreProgressMs), logHealthySinceMs);
         if (stallMs >= findStallTimeoutMs()) {
             String workerId = findBlockingWorker();
             return workerId == null
@@ -110,11 +115,12 @@ final class StallMonitor {
         return null;
     }
 
+    private boolean isRestoreAdvancing() {
+        return progressByMember.values().stream()
+                .anyMatch(progress -> progress.restoring() && progress.stalledMs() < STALL_TIMEOUT_MS);
+    }
+
     private long findStallTimeoutMs() {
-        if (progressByMember.values().stream()
-                .anyMatch(progress -> progress.restoring() && progress.stalledMs() < STALL_TIMEOUT_MS)) {
-            return Long.MAX_VALUE;
-        }
         if (countRestoringMembers() > 0 && completeEpoch < firstEpoch) {
             return RESTORE_TIMEOUT_MS;
         }
