@@ -6,7 +6,7 @@ One host cannot lose unsynced writes, break one link, or hold five minutes of id
 VMs on shared servers, linked by user-space tunnels. [docs/performance-hosts.md](../docs/performance-hosts.md) has the figures. Unless a
 count is given, each comparison below is one run against one run, on hosts whose speed varied.
 
-No run found a wrong row or a lost record. They found two faults in the engine and four in the verifier.
+No run found a wrong row or a lost record. They found three faults in the engine and four in the verifier.
 
 ## A rebuild starved the live traffic
 
@@ -36,6 +36,15 @@ exclusion would end before the last began. The coordinator's tests had one worke
 
 What remains is 3 s until a blocked epoch is blamed, and two connection timeouts.
 
+With ten workers per host the chosen rule took 7.3 s.
+
+## A restart at the end of a long restore
+
+After a cold restart of 150 workers, the attempt was ended for a blocked epoch after 16.2 s, and the next one committed within 3 s. The
+timeout for a first epoch, 15 s, was suspended while a member restored but still counted from the attempt's start, so it expired as the last
+member finished. That explanation comes from the code and the timing; a test reproduces it. The timeout now starts when the restore ends.
+The change was not measured on several hosts.
+
 ## The verifier
 
 | symptom | cause | change |
@@ -56,6 +65,9 @@ The last one cost the pooled percentiles of the run with one worker per host.
 | fsync is slow | no. Under load a 16 KiB write and sync took 1 ms, and 4 to 15 ms at P99 |
 | garbage collection | minor. The log nodes' longest recent safepoints were 4 to 13 ms, and 27 ms on the host with the most steal |
 | steal | yes. Hosts lost up to 2 of 8 cores, and their round trips rose from 2 ms to 8 ms. While 150 more VMs started, three worker hosts lost 3 to 4 cores and latency stayed above 1 s |
+
+One log host lost half of its cores for a whole run. Its leaders were moved away, and each return after an exclusion cost up to 5 s of
+latency. A new active coordinator forgets exclusions, so it returned more often after the coordinator faults. This is not fixed.
 
 A row crosses the network about 13 times in sequence, and most of those steps wait for the slowest of 15 to 150 paths. More epochs in
 flight would not help, since they add messages (reasoned only). Fewer sequential steps would.
