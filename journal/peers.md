@@ -1,0 +1,48 @@
+# Comparing with Flink and Kafka Streams
+
+## Problem
+
+The goal is ten times the best peer's rate on the same cores. An earlier study of the peers had its own generator and consumers, a different card
+distribution, and a broker on separate cores, so its figures could not be set beside ours.
+
+## Method
+
+| option | result |
+|---|---|
+| Keep the peers' own tools | Rejected without a measurement: two loads and two definitions of latency |
+| A peer is another cluster under `benchmarks/run` (chosen) | One generator, one latency monitor, one CPU accounting. The probe for the last row reads the record before each end offset, which in a transactional topic is a marker, so peers stop after a fixed `--drain` |
+| 16 cores, as in the earlier study | Reasoned only. Flink reached 750K events/s there. Ten times that needs about 16 cores for the stock clients, and over 1 GB/s of disk |
+| 4 cores, the log included (chosen) | The tools and the disk have room. One worker process per engine, since each further JVM compiles the same code again |
+
+The peers' settings are the best of the earlier study's 21 runs on 16 cores: heap state with 5 s checkpoints and the parallel collector for rate, and RocksDB with the changelog backend and
+50 ms checkpoints for latency. Both jobs have custom serializers, and Flink's combines the hot merchant before the shuffle. They were not tuned again for
+4 cores, beyond the rows below.
+
+## Runs that docs/performance-peers.md omits
+
+All are single runs on 4 cores with one replica. Those marked * shared the host with three other clusters, and those marked + also had 0.5 to 1 core of steal.
+
+| engine | offered/s | delivered/s | P99 ms | note |
+|---|---|---|---|---|
+| Flink, heap *+ | 250K | 210K | 25,247 | no ramp |
+| Flink, heap * | 200K | 183K | 8,823 | 212K of 220K alone on the host, so the comparison uses that |
+| Flink, RocksDB and changelog *+ | 20K | 19.8K | 342 | |
+| Flink, heap and changelog, 50 ms *+ | 40K | 39K | 3,241 | |
+| Kafka Streams, heap *+ | 90K | 84K | 30,591 | no ramp |
+| Gangway, 4 workers | 1,200K | 1,204K | 1,780 | a backlog for 15 s after the ramp, then 166 to 307 |
+| Gangway, 4 workers *+ | 1,000K | 860K | 9,215 | |
+| Gangway, 1 worker with 2, 3, 4 loops *+ | 1,200K | 1,024K, 1,233K, 1,353K | 6,439, 2,323, 2,719 | above the offered rate while a backlog drains |
+| Gangway, 1 worker, 700K: Avro, strings, TLS, JSON *+ | 700K | all, except 407K for JSON | 2,019 to 11,295 | all four stalled in the same seconds; replaced by the one-loop method |
+
+With three replicas and eight producers, the log took 1.86M records/s from Kafka's tool; Kafka's run exceeded the time limit and has no figure.
+
+## Why five times and not ten
+
+Ten times is 2.1M events/s on 4 cores, or 1.9 µs per event for everything. Gangway takes 2.8: 1.8 in the worker, 0.8 in the log and 0.2 in the coordinator.
+A saturated data loop takes 1.5 µs per event, and 8 workers take 2.4 at 3.5M events/s, against a goal of 1.
+
+## Wrong guesses
+
+- With three replicas, 2M events/s collapsed after 15 to 25 s while no thread was busy. The generator's garbage collection was blamed first; it was an effect of the backlog.
+  `dd` showed 2.8 GB/s, which seemed to clear the disk, but that is a burst: it sustains about 600 MB/s, and the job writes 311 to 356 bytes per event. With the data in `/dev/shm`, the same run had a P99 of 148 ms.
+- The first run in a new guest had a P99 of 571 ms, and later ones 188 to 252. See [the baseline](baseline.md).
