@@ -11,7 +11,8 @@ import dev.gangway.protocol.job.Watermarks;
  * <p>A producer earns a millisecond of credit for each millisecond in which it appends regularly to all partitions,
  * and is active while it has enough. A longer gap costs credit only if the batch after it is fresh, which shows that
  * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for, so
- * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time.
+ * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time. Such a gap never makes a
+ * producer inactive if its event times are still regular, since a short pause of a log node looks the same.
  *
  * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
  * producer_timeout}, until it has caught up. A client also closes its connection when a request times out, so a close
@@ -183,7 +184,9 @@ final class ProducerActivity {
             if (gapMs > LONG_GAP_MS && (!needsHold || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS)) {
                 creditMs = 0;
             } else if (delayMs <= REGULAR_GAP_MS) {
-                creditMs = Math.max(0, creditMs - GAP_PENALTY_MS);
+                long eventTimeGapMs = batch.appendTimeMs - delayMs - newestTimeMs;
+                boolean staysActive = creditMs >= ACTIVE_CREDIT_MS && eventTimeGapMs <= REGULAR_GAP_MS;
+                creditMs = Math.max(staysActive ? ACTIVE_CREDIT_MS : 0, creditMs - GAP_PENALTY_MS);
             }
         }
     }

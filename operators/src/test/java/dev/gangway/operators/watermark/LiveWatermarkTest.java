@@ -136,6 +136,18 @@ class LiveWatermarkTest {
         assertThat(lateCount).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"40, 48", "50, 1", "50, 50", "10, 45"})
+    void delayedBatchOfRegularProducerCostsNoActivity(long intervalMs, long delayMs) {
+        produceSteadily(1000, intervalMs, true);
+        advanceTime(intervalMs + delayMs);
+        appendEvent(nowMs - delayMs, true);
+        advanceTime(1000);
+        assertHeld();
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
     @Test
     void fastClockMovesNothing() {
         produceSteadily(1000, 10, true);
