@@ -56,7 +56,11 @@ public final class EventSource {
     }
 
     Value generateOnTimeValue(long timeMs, boolean activeProducer) {
-        return new Value(encodeEvent(createEvent(timeMs - random.nextInt(MAX_DISORDER_MS))), activeProducer);
+        return generateOrderedValue(timeMs - random.nextInt(MAX_DISORDER_MS), activeProducer);
+    }
+
+    Value generateOrderedValue(long eventTimeMs, boolean activeProducer) {
+        return new Value(encodeEvent(createEvent(eventTimeMs)), activeProducer);
     }
 
     /** A malformed, future, restamped or delayed value. */

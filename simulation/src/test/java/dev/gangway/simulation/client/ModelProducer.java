@@ -36,6 +36,8 @@ public final class ModelProducer {
     private final EventSource events;
     private final List<PartitionWriter> writers;
     private final long activeSinceMs;
+    /** Whether a batch waits from its first record on, as a stock producer's does, or holds only fresh records. */
+    private final boolean lingering;
     /** Every event that is scheduled up to this time has been queued. */
     private long scheduleTimeMs;
 
@@ -49,6 +51,7 @@ public final class ModelProducer {
         this.events = events;
         simulator = cluster.getSimulator();
         random = simulator.getRandom();
+        lingering = Choices.choosePercent(random, 70);
         writers = IntStream.range(0, cluster.getTopic(settings.topic()).partitionCount())
                 .mapToObj(partition -> new PartitionWriter(cluster, history, settings, partition))
                 .toList();
@@ -108,9 +111,12 @@ public final class ModelProducer {
     private List<EventSource.Value> generateSteadyValues(long throughMs) {
         List<EventSource.Value> values = new ArrayList<>();
         boolean active = scheduleTimeMs >= activeSinceMs;
-        // As with a stock producer, a batch lingers from its first record on.
-        values.add(events.generateOnTimeValue(scheduleTimeMs, active));
-        for (long timeMs = scheduleTimeMs + chooseGapMs(); timeMs < throughMs; timeMs += chooseGapMs()) {
+        long firstTimeMs = lingering ? scheduleTimeMs : Math.min(throughMs, scheduleTimeMs + BATCH_INTERVAL_MS);
+        values.add(
+                lingering
+                        ? events.generateOnTimeValue(firstTimeMs, active)
+                        : events.generateOrderedValue(firstTimeMs, active));
+        for (long timeMs = firstTimeMs + chooseGapMs(); timeMs < throughMs; timeMs += chooseGapMs()) {
             values.add(events.generateSteadyValue(timeMs, active));
         }
         return values;
