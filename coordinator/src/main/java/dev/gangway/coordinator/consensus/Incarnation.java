@@ -195,13 +195,14 @@ final class Incarnation implements AutoCloseable {
                 new SetConfigurationRequest(clientId, server.getId(), getGroupId(), nextCallId++, arguments));
     }
 
-    CompletableFuture<RaftClientReply> transferLeadership(String newLeaderPeerId) throws IOException {
+    /** Without {@code newLeaderPeerId} the leader only steps down, which Ratis permits during a configuration change too. */
+    CompletableFuture<RaftClientReply> transferLeadership(@Nullable String newLeaderPeerId) throws IOException {
         return server.transferLeadershipAsync(new TransferLeadershipRequest(
                 clientId,
                 server.getId(),
                 getGroupId(),
                 nextCallId++,
-                RaftPeerId.valueOf(newLeaderPeerId),
+                newLeaderPeerId == null ? null : RaftPeerId.valueOf(newLeaderPeerId),
                 TRANSFER_TIMEOUT_MS));
     }
 

@@ -27,6 +27,12 @@ final class VoterMaintenance {
     /** A leader with a hung disk still sends heartbeats, so no follower replaces it. */
     private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /**
+     * Ratis applies its staging timeout only while nothing commits. Under load, the admission of an incarnation that has
+     * ended therefore blocks every other, until the leader steps down.
+     */
+    private static final long ADMISSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_HEALTHY_LAG_ENTRIES = 1000;
     private static final Comparator<ReplicaStatus> BY_COMPLETENESS =
@@ -38,6 +44,7 @@ final class VoterMaintenance {
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
     private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
     private int admissionCount;
+    private @Nullable String lastCandidate;
     private @Nullable Long leaderClosedNs;
     private boolean electionStarted;
 
@@ -94,9 +101,16 @@ final class VoterMaintenance {
                 .map(peer -> peer.status().peerId())
                 .filter(peerId -> !voters.contains(peerId))
                 .toList();
-        if (!candidates.isEmpty() && mayStartChange()) {
+        if (candidates.isEmpty()) {
+            return;
+        }
+        if (mayStartChange()) {
             // Rotates, so that a candidate that cannot catch up does not block another.
-            trackChange(incarnation.replaceVoter(candidates.get(Math.floorMod(admissionCount++, candidates.size()))));
+            lastCandidate = candidates.get(Math.floorMod(admissionCount++, candidates.size()));
+            trackChange(incarnation.replaceVoter(lastCandidate));
+        } else if (!candidates.contains(lastCandidate) && System.nanoTime() - lastChangeNs > ADMISSION_TIMEOUT_NS) {
+            LOG.info("Stepping down to cancel the admission of {}, which no longer responds", lastCandidate);
+            trackChange(incarnation.transferLeadership(null));
         }
     }
 

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,31 @@ class RatisMetadataLogTest {
             Thread.sleep(uptimeMs);
         }
         cluster.waitUntilConverged();
+    }
+
+    @Test
+    void replicaThatEndsDuringItsAdmissionRejoinsUnderLoad() throws IOException, InterruptedException {
+        startCluster(3);
+        String nodeId = cluster.findOtherNodeId(cluster.waitForLeader().getNodeId());
+        TestReplica leader = cluster.waitForLeader();
+        cluster.stopReplica(nodeId);
+        TestReplica follower = cluster.getNodeIds().stream()
+                .filter(id -> !id.equals(nodeId) && !id.equals(leader.getNodeId()))
+                .map(cluster::getReplica)
+                .findFirst()
+                .orElseThrow();
+        ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
+        try {
+            var unused = load.scheduleWithFixedDelay(
+                    () -> List.of(leader, follower).forEach(TestReplica::proposeZero), 0, 20, TimeUnit.MILLISECONDS);
+            cluster.runUnresponsiveCandidate(nodeId);
+            cluster.startReplica(nodeId);
+            TestCluster.createWait()
+                    .until(() -> cluster.getReplica(nodeId).getLog().getRecoveryStatus() == null);
+        } finally {
+            load.shutdownNow();
+        }
+        assertThat(cluster.getReplica(nodeId).getValues()).startsWith(0L, 1L, 2L);
     }
 
     @Test

@@ -6,16 +6,24 @@ import static org.awaitility.Awaitility.await;
 import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.thirdparty.io.grpc.Server;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.util.FileUtils;
 import org.awaitility.core.ConditionFactory;
 
@@ -63,6 +71,52 @@ final class TestCluster implements AutoCloseable {
 
     void stopReplica(String nodeId) {
         replicas.remove(nodeId).close();
+    }
+
+    /** Reports an incarnation of {@code nodeId} that has joined the group, for 20 status requests. It answers no Raft request. */
+    void runUnresponsiveCandidate(String nodeId) throws IOException, InterruptedException {
+        ReplicaStatus status = new ReplicaStatus(
+                PeerIds.createPeerId(nodeId, "unresponsive"),
+                fetchGroup(nodeId),
+                ReplicaStatus.Role.RECOVERING,
+                LogPosition.EMPTY,
+                0,
+                false,
+                false);
+        AtomicInteger requestCount = new AtomicInteger();
+        Address address = addresses.get(nodeId);
+        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
+                .addService(RecoveryRpc.createService(
+                        requestedId -> {
+                            requestCount.incrementAndGet();
+                            return status;
+                        },
+                        group -> null))
+                .build()
+                .start();
+        try {
+            createWait().until(() -> requestCount.get() >= 20);
+        } finally {
+            server.shutdownNow().awaitTermination();
+        }
+    }
+
+    private GroupIdentity fetchGroup(String observerId) {
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        try (PeerStatusPoller poller = new PeerStatusPoller(createConfig(observerId), executor, () -> {})) {
+            Callable<Optional<GroupIdentity>> poll = () -> {
+                poller.pollPeers();
+                return poller.getObservations().stream()
+                        .map(peer -> peer.status().group())
+                        .filter(Objects::nonNull)
+                        .findFirst();
+            };
+            return createWait()
+                    .until(() -> executor.submit(poll).get(), Optional::isPresent)
+                    .orElseThrow();
+        } finally {
+            executor.shutdownNow();
+        }
     }
 
     void eraseDisk(String nodeId) throws IOException {

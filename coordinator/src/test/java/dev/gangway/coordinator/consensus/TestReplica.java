@@ -65,6 +65,15 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
         });
     }
 
+    /** If this replica leads, proposes the number 0. */
+    void proposeZero() {
+        loop.execute(() -> {
+            if (leading) {
+                log.append(new byte[Long.BYTES]);
+            }
+        });
+    }
+
     List<Long> getValues() {
         return loop.call(() -> List.copyOf(values));
     }
