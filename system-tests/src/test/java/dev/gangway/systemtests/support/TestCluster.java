@@ -3,8 +3,6 @@ package dev.gangway.systemtests.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.cli.cluster.ClusterLayout;
-import dev.gangway.cli.cluster.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,13 +38,10 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
         this.options = options;
     }
 
-    /** The system property {@code gangway.basePort} replaces the search for free ports. */
-    public static int findBasePort() throws IOException {
-        Integer basePort = Integer.getInteger("gangway.basePort");
-        return basePort != null
-                ? basePort
-                : ClusterLayout.findFreePorts(port -> ClusterSettings.createUntuned(4, 1, 3, 3, port))
-                        .basePort();
+    /** Each test JVM has its own 1,000 ports, since the ports of another's killed node would look free. */
+    public static int findBasePort() {
+        return Integer.getInteger("gangway.basePort", 24_000)
+                + 1_000 * (Integer.getInteger("gangway.forkNumber", 1) - 1);
     }
 
     @Override
