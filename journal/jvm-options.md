@@ -58,3 +58,21 @@ for each JVM's periodic task thread, which samples the performance counters; `-X
 
 On 2 cores, the first demo (9 JVMs with both compilers) took 139 s with its build, and 65% of its records were late because the load generator
 was starved. With 6 JVMs, C1 only, one producer and a load of 20 s instead of 25 s, it takes 65 s and 1.3% are late.
+
+## Many workers on one host
+
+With 150 workers on 32 cores the first minute had latencies of up to 33 s at only 200K events/s: the workers' C2 threads took 15 cores. CPU seconds of one worker
+at 13K events/s, from three clusters of six workers that ran at the same time:
+
+| compilers | compiling, in 160 s | data loop, per 27 s once steady |
+|---|---|---|
+| C1 and C2 | 13.1 | 2.7 |
+| C1 only | 0.7 | 4.2 |
+| C2 only for the operators, by compiler directives | 7.4 | 3.8 |
+
+C2 repays its cost after four minutes, so it stays the default. A local cluster with more than two workers per core uses C1 only; with that alone, 150 workers
+were steady after 5 s instead of 60. The directives gained little, probably because an excluded method is not inlined either.
+
+Producers still waited seconds for acknowledgements while the log's loop used a quarter of a core. Each node has its own session, and Linux's autogroups give
+each session an equal share, so under saturation a log node got as much CPU as one worker. Crowded workers now start with a niceness of 10. With both changes
+150 workers hold 500K events/s; the niceness was not measured by itself.

@@ -1,0 +1,26 @@
+# Hot keys
+
+**Problem.** Credits bound memory, but a full channel also stops the other keys on it, and an epoch that waits for a slow key group stops all keys.
+
+There are two layers. Deduplication sums a key's events per slide before the second shuffle. And a window key group only has to append its input for the epoch to
+commit; its rows may follow in later epochs.
+
+`benchmarks/compare benchmarks/suites/hot-key-layers --repeats 1`: one card has half of 300,000 events/s, on 4 workers and 8 key groups. The host was
+overloaded by other work (load average 60 to 100), which caused 5 to 22% late records and explains the P99 of the first row. Latency is in ms.
+
+| variant | verdict | P99, all partitions | P99, other partitions | worker cores | worker RSS |
+|---|---|---|---|---|---|
+| combining | exact | 345 | 345 | 2.0 | 4.9 GiB |
+| no combining | exact | 247 | 247 | 2.2 | 4.8 GiB |
+| no combining, the hot key group limited to 6,000 entries or rows a second | exact | 133,247 | 300 | 1.9 | 4.7 GiB |
+
+- **Combining alone** saves about a tenth of the workers' CPU here, and no latency that this host could show. At this rate the hot key's owner is not saturated
+  without it. Its purpose is 2M events/s, where the owner would receive 1M records a second; that case was not measured without combining.
+- **Lagging alone** keeps the other partitions at 300 ms while the hot one is over two minutes behind. Its rows were exact and in order.
+  The key group needed about six times the load's duration, not the intended ten. The heaps were pre-touched, so RSS shows only that they did not overflow.
+
+**What failed.** The first experiment slowed the hot merchant's key group, and nothing lagged. A window's input is summed per slide before it is appended, even
+without combining, and emission cannot stop inside a slide. With a 100 ms slide, the smallest grant of work finished a whole slide.
+
+**Not built.** Copies of one hot event id all travel to one key group. A source could drop only those with an equal effective time, since an earlier
+copy may itself be a duplicate whose canonical copy is about to expire. With half of the traffic on one id, P99 did not rise.
