@@ -49,3 +49,12 @@ Three idle nodes with four shards used 0.12 cores together in Java threads and 0
   is mostly used by others, retention would never start.
 - An append whose epoch was below that of an undecided batch in the same partition would have made the next commit throw on every replica, at every
   restart. Found by reading; the leader now refuses it before it writes.
+
+## The tail cache in chunks
+
+With 150 partitions and four producers, a batch has a few records, and the log's loop took two thirds of a core at 500K events/s. The cache held one buffer per entry, which was
+sliced, composed and released for the disk and for each follower. Small entries are now copied into chunks of up to 256 KiB. Two clusters at 150K events/s, run at the same time
+once, used 1.0 and 0.9 cores in their three loops. The guess had been a quarter; the profile is flat, and wake-ups and syncs are most of the rest.
+
+Direct I/O was tried in a C program with 27 files that each sync 232 KiB: 551 MB/s against 648 through the page cache, on a busy host. Overwriting existing files gave 864 MB/s,
+so recycling segments might gain a third. Neither was built.
