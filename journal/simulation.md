@@ -37,7 +37,7 @@ of 50 or 100 ms in most seeds and windows of 500 ms, a seed takes about 0.35 s o
   so the verifier takes it for the canonical one and reports a false mismatch. `gangway verify` has the same limit. Such seeds now restamp nothing.
 - **A late record after a 48 ms pause of a log node.** The modelled producer sent a fresh batch every 40 ms, so the pause made a gap of over 50 ms that
   looked like idleness, and cost it its activity. That is between the two stated bounds of an active producer. A stock producer's batch lingers from its first
-  record, so its age shows the delay; the model now does the same. A producer that sends fresh records at nearly 50 ms intervals stays exposed to this.
+  record, so its age shows the delay; the model now does the same. A producer that sends fresh records at nearly 50 ms intervals stayed exposed to this; see [final-check.md](final-check.md).
 - **Liveness timeouts**: a suspended job had been updated beyond the cluster's slots; the operator's `abandon` waited behind a command that needed it; a
   throttled key group was slower than its input. The operator model now shrinks jobs and has a second session, and the throttle ends like any fault.
 

@@ -1,0 +1,66 @@
+# The repeated check of the promises
+
+## Problem
+
+The first black-box check ran before the last fixes, on a host too busy to show two timing promises, and four test changes had been checked only by
+their authors. This check used new seeds, and 16 cores of a shared 32-core host.
+
+## Runs
+
+`0e43964` became `a8afdb2` in a rebase, which added one unrelated change of `StallMonitor`.
+
+| command | commit | load average | result |
+|---|---|---|---|
+| `chaos --faults 300 --seed 9101 --rate 1000 --epoch-interval-ms 50 --jvm-option=-XX:TieredStopAtLevel=1` | `88edd8e` | 30 to 280 | **failed** in round 71, after 269 faults: a coordinator never rejoined |
+| the same | `72d3632` | 20 to 60 | 301 faults, `EXACT`, 519,069 of 519,069 records confirmed, longest stall 9.6 s, longest catch-up 11.3 s, 3.1% late |
+| `simulation/run-seeds 10001 20000` | `0e43964` | 30 to 110 | all passed |
+| `simulation/run-seeds 20001 22000` | `388977c` | not recorded | all passed |
+| `promise-check`: `single-faults`, `producer-pause` (seed 9201), `multiple-faults`, `many-partitions` (9202), `commands`, `log-failover`, `stock-timeouts` (9203) | `0e43964` | 30 to 110 | no violation |
+| `promise-check`: `sticky-1k`, `sticky-100k` (9204) | `72d3632` | 22 to 31 | no violation; see the latency below |
+| 20 races of two 400-slot jobs for 600 slots, on 10 nodes | `72d3632` | 27 to 35 | always one complete job and one refusal, which took 0.67 to 1.45 s (median 0.95 s) |
+
+A seed repeats the faults but not the leaders, so the second `chaos` run does not prove the fix; the regression test does. Its late records were not
+traced. Each producer sent 42 events/s to each partition, so 12% of its gaps were over 50 ms, which is not an active producer.
+
+| sticky partitioner, 12 partitions, beside the `chaos` run | events/s | P99 | late |
+|---|---|---|---|
+| `promise-check`: the first 12 s of a cold cluster | 1,000 | **967 ms** | 6.4% |
+| the same | 100,000 | **2,146 ms** | 20.7% |
+| `benchmarks/run --workers 3 --seconds 35 --warm-up 15`, load average 21 to 36 | 1,000 | 135 ms | 0 |
+| the same, load average 36 to 58 | 100,000 | 210 ms | 0.63%, warm-up included |
+
+Each is one run. The latency promise holds after the warm-up, and not in the first seconds.
+
+## A coordinator that never rejoined
+
+It was killed while the leader copied the log to it. Ratis checks its staging timeout only after a reply of the joining peer, or when its event queue has been
+empty for an election timeout. A job commits every 50 ms, so the change never failed, and no later incarnation was admitted. The cluster ran on with two
+of three coordinators. The earlier test of crashes during a rejoin stopped committing before it waited, which hid this.
+
+The leader now steps down if an admission is 3 s old, its candidate no longer responds, and another candidate waits. That costs one coordinator
+failover. Pausing the commits until Ratis notices, and retiring the leader's incarnation, were only reasoned about: the first depends on Ratis's internals,
+and the second loses the majority. Without the fix, the new test times out after 60 s.
+
+## Changed tests
+
+| change | as strict as the promise? |
+|---|---|
+| `4fb6d23`, either disk of two is damaged | yes; it excludes only the loss of both copies |
+| `a57e923`, larger producer buffers | yes; half of the producers keep the small buffer, and no check changed |
+| `9eaa600`, a close after an outage | yes; the plain close is still checked, and both sides of the 2 s bound are. The 2 s are a deliberate exception to "a closed producer holds nothing" |
+| the simulated producer's batches linger | **no**; it removed a promised case |
+
+In the last case an active producer lost its activity to a delay that a log node had caused, and its next pause made its backlog late.
+`LiveWatermarkTest.delayedBatchOfRegularProducerCostsNoActivity` reproduced that. Each fix keeps sparse producers active for longer, which costs latency.
+The figure is the worst P99 lag of the watermark in 40 cases of `TrafficModel`:
+
+| a gap of 50 to 200 ms before a fresh batch | lag, ms |
+|---|---|
+| costs a second of credit (before) | 192 |
+| is free if it is regular without the batch's age | 240 |
+| is free if the event times are regular | 206 |
+| cannot end the activity if it is regular without the batch's age | 205, and `modelledSteadyTrafficLeavesLatencyBudget` fails |
+| cannot end the activity if the event times are regular (chosen) | 195 |
+
+Now 30% of the simulated producers send fresh batches again, but without disorder. What remains: a producer that sends single records almost 50 ms apart,
+with disorder, can still lose its activity to such a delay. Closing that needs the time of its last irregular gap in the checkpoint.
