@@ -50,6 +50,7 @@ final class DataLoop {
 
     void start() {
         services.transport().start();
+        services.log().setChangelogListener(this::enforceMemoryLimit);
     }
 
     void updateTopology(LogTopology topology) {
@@ -68,6 +69,12 @@ final class DataLoop {
                 .findFirst()
                 .orElse(-1);
         getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
+    }
+
+    /** State grows by at most a few epochs between two calls, so checking the limit here keeps it within the heap. */
+    void closeEpoch(long jobId, CoordinatorMessage.CloseEpoch close) {
+        runOnMember(jobId, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
+        enforceMemoryLimit();
     }
 
     void runOnMember(long jobId, Consumer<GroupMember> action) {
@@ -138,6 +145,9 @@ final class DataLoop {
 
     /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
+        if ((double) sumMemoryBytes() <= Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes()) {
+            return;
+        }
         for (JobHost host : hostsByJobId.values()) {
             boolean hasCopy = true;
             while (hasCopy

@@ -86,7 +86,8 @@ public final class Worker implements CoordinatorSession.Listener {
         if (message instanceof CoordinatorMessage.CloseEpoch close) {
             findAttempt(close.attempt()).ifPresent(held -> {
                 held.settleEpochs(close.committedEpoch());
-                runOnMembers(held, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
+                long jobId = held.getJobId();
+                dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.closeEpoch(jobId, close)));
             });
         } else if (message instanceof CoordinatorMessage.Topology topology) {
             dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.updateTopology(topology.topology())));

@@ -34,6 +34,9 @@ public final class NodeAssembly {
     /** The remainder of a worker's heap is for the young generation, buffers and garbage. */
     private static final double STATE_HEAP_SHARE = 0.7;
 
+    /** The JVM, the libraries and the young generation need this much, however small the heap is. */
+    private static final long MIN_HEAP_RESERVE_BYTES = 56 << 20;
+
     private static final int MAX_LOG_IO_THREADS = 4;
 
     private final NodeConfig config;
@@ -120,7 +123,8 @@ public final class NodeAssembly {
 
     private long computeMemoryLimitBytes() {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long largestLimitBytes = (long) (heapBytes * STATE_HEAP_SHARE);
+        long largestLimitBytes = Math.max(
+                heapBytes / 4, Math.min((long) (heapBytes * STATE_HEAP_SHARE), heapBytes - MIN_HEAP_RESERVE_BYTES));
         ByteSize limit = config.memoryLimit();
         if (limit != null && limit.bytes() > largestLimitBytes) {
             throw CommandException.createUsageError("memory_limit=" + limit + " exceeds the "

@@ -41,6 +41,7 @@ public final class LogClient {
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
     private long topologyVersion = -1;
     private long nextRequestId;
+    private Runnable changelogListener = () -> {};
 
     /** Receives any response but a {@code RETRY} failure. The payload is valid only during the call. */
     public interface Callback {
@@ -49,6 +50,11 @@ public final class LogClient {
 
     public LogClient(Environment environment) {
         this.environment = environment;
+    }
+
+    /** {@code listener} runs after each changelog response has been handled, since a restore grows state between epochs. */
+    public void setChangelogListener(Runnable listener) {
+        changelogListener = listener;
     }
 
     public void updateTopology(LogTopology topology) {
@@ -258,6 +264,9 @@ public final class LogClient {
             request.queue.backoffNs = MIN_BACKOFF_NS;
             request.finish();
             request.callback.onResponse(response, frame);
+            if (response instanceof LogResponse.Changelog) {
+                changelogListener.run();
+            }
         }
 
         @Override
