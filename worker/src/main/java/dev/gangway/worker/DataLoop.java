@@ -50,7 +50,7 @@ final class DataLoop {
 
     void start() {
         services.transport().start();
-        services.log().setChangelogListener(this::enforceMemoryLimit);
+        services.log().setDataListener(this::enforceMemoryLimit);
     }
 
     void updateTopology(LogTopology topology) {
