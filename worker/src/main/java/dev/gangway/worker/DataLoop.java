@@ -71,7 +71,7 @@ final class DataLoop {
         getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
     }
 
-    /** State grows by at most a few epochs between two calls, so checking the limit here keeps it within the heap. */
+    /** Also checks the memory limit, since state grows from shuffled records on a loop that fetches nothing. */
     void closeEpoch(long jobId, CoordinatorMessage.CloseEpoch close) {
         runOnMember(jobId, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
         enforceMemoryLimit();
@@ -87,11 +87,11 @@ final class DataLoop {
 
     void abortAttempt(long jobId, boolean keepState) {
         JobHost host = hostsByJobId.get(jobId);
-        if (host != null && keepState) {
+        if (host != null) {
             host.close();
-        } else if (host != null) {
-            host.close();
-            hostsByJobId.remove(jobId);
+            if (!keepState) {
+                hostsByJobId.remove(jobId);
+            }
         }
     }
 
@@ -145,13 +145,12 @@ final class DataLoop {
 
     /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
-        if ((double) sumMemoryBytes() <= Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes()) {
+        if (!exceedsStandbyShare()) {
             return;
         }
         for (JobHost host : hostsByJobId.values()) {
             boolean hasCopy = true;
-            while (hasCopy
-                    && (double) sumMemoryBytes() > Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes()) {
+            while (hasCopy && exceedsStandbyShare()) {
                 hasCopy = host.dropStandbyCopy();
             }
         }
@@ -173,6 +172,10 @@ final class DataLoop {
                             + "; give the workers more memory or the job more parallelism, then resume the job"));
             abortAttempt(jobId, false);
         }
+    }
+
+    private boolean exceedsStandbyShare() {
+        return (double) sumMemoryBytes() > Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes();
     }
 
     private long sumMemoryBytes() {
