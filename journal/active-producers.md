@@ -64,6 +64,31 @@ What remains: with per-record partitioning at 200 to 400 events/s for each parti
 since some producer is always active and inside a Poisson gap. Rule C, the least that the guarantee allows, reaches 183 ms there.
 Fewer partitions avoid it.
 
+## Delays in a log node
+
+A producer that sent single records about 50 ms apart, with disorder, lost its activity when a log node delayed one of them: neither its appends nor
+its event times looked regular, and its next pause made its backlog late. A record's age bounds its delay, so a gap of at most 50 ms plus that age may
+be the log's fault. Exempting all such gaps keeps Poisson producers active ([final-check.md](final-check.md)). The exemption is therefore limited to a
+producer that has had a regular second, which the checkpoint now records.
+
+The cells are the P99 lag of the watermark in ms, with 150 partitions in `TrafficModel`, one seed.
+
+| a gap of 50 to 200 ms before a fresh batch cannot end the activity | 10K/s, 1 producer | 30K/s, 4 | 40K/s, 4 | 60K/s, 4 |
+|---|---|---|---|---|
+| never | 178 | 187 | 186 | 175 |
+| if the event times are regular (version 1) | 179 | 189 | 191 | 176 |
+| or once after a regular second; two delays in a second still end it | 181 | 200 | 199 | 176 |
+| **or after a regular second, while the age explains each gap** | 189 | 202 | 203 | 176 |
+| or after a regular second, also for the first gap that the age does not explain | 190, above the test's bound | 207 | 208 | 176 |
+
+The price is 12 ms for sparse traffic, and nothing above 400 events/s per partition. If the last event time was not before its append time, the age says
+nothing, and one gap after a regular second is exempt.
+
+A changed rule is unsafe in a replay: a record that version 1 made late, above the committed watermark, would now be on time below it, and be dropped as
+committed. So a checkpoint of version 1 keeps the old rule until the partition's watermark reaches the watermark that was committed at the upgrade. That
+watermark is stored in every later checkpoint, and the first epoch of an attempt commits one for each partition, so later replays switch at the same batch.
+`CheckpointUpgradeTest` covers both sides.
+
 ## Wrong guesses
 
 - The first version of F took a batch's oldest record as its age. A batch with one resent duplicate then looks delayed, and at

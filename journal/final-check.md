@@ -63,4 +63,4 @@ The figure is the worst P99 lag of the watermark in 40 cases of `TrafficModel`:
 | cannot end the activity if the event times are regular (chosen) | 195 |
 
 Now 30% of the simulated producers send fresh batches again, but without disorder. What remains: a producer that sends single records almost 50 ms apart,
-with disorder, can still lose its activity to such a delay. Closing that needs the time of its last irregular gap in the checkpoint.
+with disorder, can still lose its activity to such a delay. That was closed later; see [active-producers.md](active-producers.md).

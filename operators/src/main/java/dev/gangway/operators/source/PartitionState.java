@@ -14,7 +14,6 @@ import dev.gangway.protocol.job.Watermarks;
  * stores it adds the checksum.
  */
 final class PartitionState {
-    private static final byte STATE_VERSION = 1;
 
     final int partition;
     final long endOffset;
@@ -38,21 +37,22 @@ final class PartitionState {
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
         ByteReader input = new ByteReader().wrap(checkpoint.state(), 0, checkpoint.state().length);
         byte version = input.readByte();
-        if (version != STATE_VERSION) {
-            throw new IllegalArgumentException("source checkpoint of partition=" + checkpoint.partition()
-                    + " has version=" + version + ", but this build reads version=" + STATE_VERSION);
+        if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
+            throw new IllegalArgumentException(
+                    "source checkpoint of partition=" + checkpoint.partition() + " has version=" + version
+                            + ", but this build reads versions 1 to " + PartitionWatermark.STATE_VERSION);
         }
         PartitionState state = new PartitionState(
                 source, checkpoint.partition(), checkpoint.offset(), input.readZigzag(), committedWatermark);
         state.clockMs = input.readZigzag();
-        state.watermark.readState(input);
+        state.watermark.readState(input, version, committedWatermark);
         return state;
     }
 
     /** Valid between two batches. */
     SourceCheckpoint createCheckpoint() {
         ByteWriter output = new ByteWriter(128);
-        output.writeByte(STATE_VERSION);
+        output.writeByte(PartitionWatermark.STATE_VERSION);
         output.writeZigzag(endOffset);
         output.writeZigzag(clockMs);
         watermark.writeState(output);

@@ -46,7 +46,7 @@ final class BackfillWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input) {
+    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
         watermark = input.readZigzag();
     }
 }

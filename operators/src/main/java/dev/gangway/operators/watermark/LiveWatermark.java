@@ -33,6 +33,11 @@ final class LiveWatermark implements PartitionWatermark {
     private long lastOutageMs = Watermarks.MIN;
     private long waitUntilMs = Watermarks.MIN;
     private long holdingProducerId = NO_PRODUCER;
+    /**
+     * State version 1 had no regular runs, and a replay must repeat every decision that a commit depends on. So they
+     * count only from this watermark on, above which that version has committed nothing.
+     */
+    private long regularRunsFromMs = Watermarks.MIN;
 
     LiveWatermark(JobSpec.Source source) {
         this.source = source;
@@ -85,6 +90,9 @@ final class LiveWatermark implements PartitionWatermark {
         }
         boolean activeBefore = sender.hasBeenActive();
         sender.observeBatch(batch, lastOutageMs);
+        if (watermark < regularRunsFromMs) {
+            sender.resetRegularRun();
+        }
         if (!activeBefore && sender.hasBeenActive()) {
             replacePredecessor(sender);
         }
@@ -135,6 +143,7 @@ final class LiveWatermark implements PartitionWatermark {
         output.writeZigzag(clockMs);
         output.writeZigzag(lastOutageMs);
         output.writeZigzag(waitUntilMs);
+        output.writeZigzag(regularRunsFromMs);
         output.writeVarint(producers.size());
         for (ProducerActivity producer : producers) {
             producer.writeState(output, clockMs);
@@ -142,13 +151,14 @@ final class LiveWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void readState(ByteReader input) {
+    public void readState(ByteReader input, int stateVersion, long committedWatermark) {
         watermark = input.readZigzag();
         clockMs = input.readZigzag();
         lastOutageMs = input.readZigzag();
         waitUntilMs = input.readZigzag();
+        regularRunsFromMs = stateVersion == 1 ? committedWatermark : input.readZigzag();
         for (long count = input.readVarint(); count > 0; count--) {
-            producers.add(new ProducerActivity(source, input, clockMs));
+            producers.add(new ProducerActivity(source, input, stateVersion, clockMs));
         }
     }
 }

@@ -14,6 +14,8 @@ import dev.gangway.protocol.log.LogEvent;
  */
 public interface PartitionWatermark {
     long NO_PRODUCER = -1;
+    /** The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout. */
+    int STATE_VERSION = 2;
 
     static PartitionWatermark create(JobSpec.Source source) {
         return switch (source.mode()) {
@@ -38,6 +40,10 @@ public interface PartitionWatermark {
 
     void writeState(ByteWriter output);
 
-    /** Restores a new instance from the output of {@link #writeState}. */
-    void readState(ByteReader input);
+    /**
+     * Restores a new instance from the output of {@link #writeState}.
+     *
+     * @param committedWatermark up to which the rules of {@code stateVersion} have decided committed results
+     */
+    void readState(ByteReader input, int stateVersion, long committedWatermark);
 }

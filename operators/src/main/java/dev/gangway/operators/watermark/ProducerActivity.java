@@ -11,8 +11,8 @@ import dev.gangway.protocol.job.Watermarks;
  * <p>A producer earns a millisecond of credit for each millisecond in which it appends regularly to all partitions,
  * and is active while it has enough. A longer gap costs credit only if the batch after it is fresh, which shows that
  * the producer had nothing to send. An old batch shows a pause or a backlog, which is what the hold exists for, so
- * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time. Such a gap never makes a
- * producer inactive if its event times are still regular, since a short pause of a log node looks the same.
+ * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time. A short delay in a log
+ * node looks like an idle gap, so no gap that such a delay can explain makes a regular producer inactive.
  *
  * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
  * producer_timeout}, until it has caught up. A client also closes its connection when a request times out, so a close
@@ -53,6 +53,9 @@ final class ProducerActivity {
 
     private long creditMs;
     private long longGapCount;
+    /** For how long the producer has been regular, up to {@link #ACTIVE_CREDIT_MS}. */
+    private long regularRunMs;
+
     private boolean outageProtected;
 
     ProducerActivity(JobSpec.Source source, BatchSummary firstBatch) {
@@ -65,7 +68,7 @@ final class ProducerActivity {
     }
 
     /** Reads the output of {@link #writeState}. */
-    ProducerActivity(JobSpec.Source source, ByteReader input, long clockMs) {
+    ProducerActivity(JobSpec.Source source, ByteReader input, int stateVersion, long clockMs) {
         this.source = source;
         producerId = input.readZigzag();
         anonymous = input.readByte() != 0;
@@ -77,6 +80,7 @@ final class ProducerActivity {
         creditMs = input.readVarint();
         longGapCount = input.readVarint();
         outageProtected = input.readByte() != 0;
+        regularRunMs = stateVersion == 1 ? 0 : input.readVarint();
     }
 
     void writeState(ByteWriter output, long clockMs) {
@@ -90,6 +94,7 @@ final class ProducerActivity {
         output.writeVarint(creditMs);
         output.writeVarint(longGapCount);
         output.writeByte(outageProtected ? 1 : 0);
+        output.writeVarint(regularRunMs);
     }
 
     long getProducerId() {
@@ -126,6 +131,10 @@ final class ProducerActivity {
                 && lastAppendMs - other.lastAppendMs >= ACTIVE_CREDIT_MS;
     }
 
+    void resetRegularRun() {
+        regularRunMs = 0;
+    }
+
     void inheritProtection() {
         outageProtected = true;
     }
@@ -147,7 +156,10 @@ final class ProducerActivity {
         long appendTimeMs = batch.appendTimeMs;
         outageProtected = isProtected(appendTimeMs, lastOutageMs);
         closeTimeMs = Watermarks.MIN;
-        updateCredit(batch, appendTimeMs - lastAppendMs);
+        long gapMs = appendTimeMs - lastAppendMs;
+        long delayMs = appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
+        updateCredit(batch, gapMs, delayMs);
+        updateRegularRun(batch, gapMs, delayMs);
         lastAppendMs = appendTimeMs;
         if (batch.newestTimeMs > newestTimeMs) {
             newestTimeMs = batch.newestTimeMs;
@@ -171,8 +183,18 @@ final class ProducerActivity {
                 || ((batch.absentElsewhere || anonymous) && sinceOutageMs <= source.failoverTimeoutMs());
     }
 
-    private void updateCredit(BatchSummary batch, long gapMs) {
-        long delayMs = batch.appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
+    /** After a regular second, a gap that the age of its batch explains does not end the run. */
+    private void updateRegularRun(BatchSummary batch, long gapMs, long delayMs) {
+        boolean regularSecond = regularRunMs == ACTIVE_CREDIT_MS;
+        if (gapMs > REGULAR_GAP_MS + (regularSecond ? delayMs : 0)) {
+            resetRegularRun();
+        } else if (batch.allPartitions) {
+            regularRunMs = Math.min(ACTIVE_CREDIT_MS, regularRunMs + gapMs);
+        }
+    }
+
+    /** {@code delayMs} is the age of the batch's oldest recent record. */
+    private void updateCredit(BatchSummary batch, long gapMs, long delayMs) {
         boolean needsHold = delayMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
         if (gapMs <= (needsHold ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             longGapCount = 0;
@@ -184,11 +206,18 @@ final class ProducerActivity {
             if (gapMs > LONG_GAP_MS && (!needsHold || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS)) {
                 creditMs = 0;
             } else if (delayMs <= REGULAR_GAP_MS) {
-                long eventTimeGapMs = batch.appendTimeMs - delayMs - newestTimeMs;
-                boolean staysActive = creditMs >= ACTIVE_CREDIT_MS && eventTimeGapMs <= REGULAR_GAP_MS;
+                boolean staysActive = creditMs >= ACTIVE_CREDIT_MS && mayBeLogDelay(batch, gapMs, delayMs);
                 creditMs = Math.max(staysActive ? ACTIVE_CREDIT_MS : 0, creditMs - GAP_PENALTY_MS);
             }
         }
+    }
+
+    /** The age of a batch bounds its delay, unless the producer's clock is ahead of the log's. */
+    private boolean mayBeLogDelay(BatchSummary batch, long gapMs, long delayMs) {
+        long eventTimeGapMs = batch.appendTimeMs - delayMs - newestTimeMs;
+        boolean clockAhead = newestTimeMs == lastAppendMs;
+        return eventTimeGapMs <= REGULAR_GAP_MS
+                || (regularRunMs == ACTIVE_CREDIT_MS && (gapMs <= REGULAR_GAP_MS + delayMs || clockAhead));
     }
 
     private boolean isProtected(long clockMs, long lastOutageMs) {

@@ -119,6 +119,6 @@ public final class ActiveProducerComparison {
         public void writeState(ByteWriter output) {}
 
         @Override
-        public void readState(ByteReader input) {}
+        public void readState(ByteReader input, int stateVersion, long committedWatermark) {}
     }
 }

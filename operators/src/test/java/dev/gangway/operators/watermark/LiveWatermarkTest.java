@@ -148,6 +148,44 @@ class LiveWatermarkTest {
         assertThat(lateCount).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"50, 20, 1", "48, 30, 3", "45, 10, 10"})
+    void delayedSingleRecordsWithDisorderCostNoActivity(long intervalMs, long delayMs, int delayCount) {
+        for (int index = 0; index < 25 + 2 * delayCount; index++) {
+            boolean delayed = index >= 25 && index % 2 == 0;
+            boolean followsDelay = index > 26 && !delayed;
+            advanceTime(intervalMs + (delayed ? delayMs : 0) - (followsDelay ? delayMs : 0));
+            appendEvent(nowMs - (delayed ? delayMs : 20), true);
+        }
+
+        advanceTime(1000);
+
+        assertHeld();
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
+    void delayedRecordWithFastClockCostsNoActivity() {
+        produceSteadily(1000, 50, true);
+        advanceTime(90);
+        appendEvent(nowMs + 5000, true);
+
+        advanceTime(1000);
+
+        assertThat(watermark.getHoldingProducerId()).isEqualTo(producerId);
+    }
+
+    @Test
+    void repeatedIdleGapsEndActivity() {
+        produceSteadily(1000, 50, true);
+        produceSteadily(300, 150, true);
+
+        advanceTime(100);
+
+        assertFollowsClock();
+    }
+
     @Test
     void fastClockMovesNothing() {
         produceSteadily(1000, 10, true);

@@ -1,0 +1,81 @@
+package dev.gangway.operators.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.source.CollectingSink.Result;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A regular producer has one delayed batch and then pauses. The rules of state version 1 make the record after the pause
+ * late, and those of version 2 do not.
+ */
+class CheckpointUpgradeTest {
+    private static final long START_MS = 1_800_000_000_000L;
+    private static final int REGULAR_COUNT = 22;
+    private static final long DELAYED_APPEND_MS = START_MS + 50 * (REGULAR_COUNT - 1) + 70;
+    private static final long BACKLOG_EVENT_MS = DELAYED_APPEND_MS + 10;
+    private static final long BACKLOG_APPEND_MS = DELAYED_APPEND_MS + 1000;
+
+    private final CollectingSink sink = new CollectingSink();
+    private final SourceOperator source = new SourceOperator(SourceJobs.createJsonJob(), sink);
+
+    /** With the new rules the record would be on time, below the committed watermark, and dropped as committed. */
+    @Test
+    void replayRepeatsDecisionsOfVersion1InEveryLaterAttempt() {
+        long committedWatermark = BACKLOG_EVENT_MS + 500;
+        SourceCheckpoint rewritten = source.restoreReader(createVersion1Checkpoint(), committedWatermark)
+                .takeCheckpoint(committedWatermark);
+
+        for (SourceCheckpoint checkpoint : List.of(createVersion1Checkpoint(), rewritten)) {
+            sink.results.clear();
+            readInput(source.restoreReader(checkpoint, committedWatermark));
+
+            assertThat(sink.getClasses()).containsExactly("late");
+            assertThat(sink.results.get(0).effectiveTime()).isEqualTo(BACKLOG_APPEND_MS - SourceJobs.DISORDER_MS);
+        }
+    }
+
+    @Test
+    void newRulesApplyAboveTheWatermarkThatVersion1Committed() {
+        long firstWatermark = START_MS - 1000;
+        SourceCheckpoint rewritten =
+                source.restoreReader(createVersion1Checkpoint(), firstWatermark).takeCheckpoint(firstWatermark);
+
+        readInput(source.restoreReader(rewritten, BACKLOG_EVENT_MS - 100));
+
+        Result backlogResult = sink.results.get(sink.results.size() - 1);
+        assertThat(backlogResult.recordClass()).isEqualTo("on_time");
+        assertThat(backlogResult.effectiveTime()).isEqualTo(BACKLOG_EVENT_MS);
+    }
+
+    private static void readInput(PartitionReader reader) {
+        for (int index = 0; index < REGULAR_COUNT; index++) {
+            readRecord(reader, START_MS + 50L * index - 20, START_MS + 50L * index);
+        }
+        readRecord(reader, DELAYED_APPEND_MS - 20, DELAYED_APPEND_MS);
+        readRecord(reader, BACKLOG_EVENT_MS, BACKLOG_APPEND_MS);
+    }
+
+    private static void readRecord(PartitionReader reader, long eventTimeMs, long appendTimeMs) {
+        long offset = reader.getNextOffset();
+        List<byte[]> values = List.of(InputBatches.encodeEvent(offset, eventTimeMs));
+        reader.read(InputBatches.createBatch(offset, appendTimeMs, values), List.of(), appendTimeMs);
+    }
+
+    /** A reader at offset 0 that has seen nothing. */
+    private static SourceCheckpoint createVersion1Checkpoint() {
+        ByteWriter state = new ByteWriter(64);
+        state.writeByte(1);
+        state.writeZigzag(Long.MAX_VALUE);
+        // The reader's clock; then the watermark, its clock, the last outage and the end of the wait.
+        for (int field = 0; field < 5; field++) {
+            state.writeZigzag(Watermarks.MIN);
+        }
+        state.writeVarint(0);
+        return new SourceCheckpoint(0, 0, state.toByteArray());
+    }
+}
