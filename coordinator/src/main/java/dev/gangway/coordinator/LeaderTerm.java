@@ -149,6 +149,11 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
+    public void onHostVerified() {
+        scheduleJobsSoon();
+    }
+
+    @Override
     public boolean onIsolation() {
         return owner.tryTransferLeadership();
     }

@@ -228,11 +228,7 @@ class WorkerFailureTest {
 
     @Test
     void brokenConnectionsOfSeveralWorkersExcludeTheirHost() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 0, 4, 3);
-        for (int index = 0; index < 6; index++) {
-            cluster.addWorker(4, "host-" + index / 3);
-        }
-        cluster.runForMs(500);
+        SimulatedCluster cluster = SimulatedCluster.createWithHosts(2, 3);
         cluster.submitJob("job", 6);
 
         cluster.workers.get("worker-0").failAttempts("connection closed", "worker-3", false);

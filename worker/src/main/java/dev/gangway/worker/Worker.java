@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker implements CoordinatorSession.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-    private static final long IDLE_HEARTBEAT_INTERVAL_MS = 500;
+
     private static final int HEARTBEATS_PER_METRICS = 10;
 
     private final WorkerConfig config;
@@ -170,7 +170,8 @@ public final class Worker implements CoordinatorSession.Listener {
             heartbeatTimer.cancel();
         }
         boolean idle = attemptsByJobId.isEmpty();
-        long intervalMs = idle ? IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
+        long intervalMs =
+                idle ? CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
         heartbeatTimer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         if (!idle) {

@@ -42,7 +42,7 @@ final class NodeOperations {
                     Kind.INVALID, "coordinator " + nodeId + " cannot be removed; replace it under the same id");
         }
         if (mode == NodeMode.ACTIVE) {
-            membership.getExclusions().clearFaults(nodeId);
+            membership.getExclusions().clearFaults(transaction, nodeId);
         }
     }
 

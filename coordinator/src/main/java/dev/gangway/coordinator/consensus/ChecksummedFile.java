@@ -13,8 +13,10 @@ import java.util.zip.CRC32C;
 
 /** A small file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload. */
 final class ChecksummedFile {
-    /** The version of the whole data directory, Ratis's segments included. */
-    static final int FORMAT_VERSION = 1;
+    /** The version of the whole data directory, Ratis's segments included. Version 2 may hold metadata of version 2. */
+    static final int FORMAT_VERSION = 2;
+
+    private static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -43,9 +45,9 @@ final class ChecksummedFile {
             throw new IOException("checksum mismatch in " + file);
         }
         int version = header.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    file + " has format version=" + version + ", but this release reads version=" + FORMAT_VERSION);
+        if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+            throw new IllegalStateException(file + " has format version=" + version
+                    + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         return Arrays.copyOfRange(content, HEADER_BYTES, content.length);
     }

@@ -37,7 +37,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final byte @Nullable [] initialSnapshot;
     private volatile @Nullable RaftStorage storage;
     private volatile @Nullable SegmentDirectorySync directorySync;
- private volatile @Nullable LeaderSession session;
+    private volatile @Nullable LeaderSession session;
     private volatile boolean voter;
     private boolean detached;
 
@@ -51,8 +51,9 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage = raftStorage;
-        directorySync = new SegmentDirectorySync(raftStorage.getStorageDir().getCurrentDir().toPath());
-snapshots.init(raftStorage);
+        directorySync = new SegmentDirectorySync(
+                raftStorage.getStorageDir().getCurrentDir().toPath());
+        snapshots.init(raftStorage);
         if (initialSnapshot != null) {
             writeSnapshot(INITIAL_SNAPSHOT_POSITION, initialSnapshot);
             setLastAppliedTermIndex(INITIAL_SNAPSHOT_POSITION);
@@ -81,26 +82,26 @@ snapshots.init(raftStorage);
     }
 
     /** Ratis calls this on its log writer's thread before each flush, and acknowledges no entry until it has completed. */
-@Override
-public CompletableFuture<Void> flush(long logIndex) {
-try {
-Objects.requireNonNull(directorySync).syncIfReplaced();
-return CompletableFuture.completedFuture(null);
-} catch (IOException e) {
-return CompletableFuture.failedFuture(e);
-}
-}
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            Objects.requireNonNull(directorySync).syncIfReplaced();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
 
-@Override
-public void close() throws IOException {
-SegmentDirectorySync opened = directorySync;
-if (opened != null) {
-opened.close();
-}
-}
+    @Override
+    public void close() throws IOException {
+        SegmentDirectorySync opened = directorySync;
+        if (opened != null) {
+            opened.close();
+        }
+    }
 
-@Override
-public long takeSnapshot() throws IOException {
+    @Override
+    public long takeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
         byte[] snapshot = relay.takeSnapshot();
         synchronized (this) {

@@ -7,7 +7,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * has truncated. Each of those operations replaces the open segment, so one {@code stat} per flush detects them all.
  */
 final class SegmentDirectorySync implements AutoCloseable {
+    private static final String SEGMENT_PREFIX = "log_";
     private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
 
-/** {@code channel} keeps the inode allocated, so that a new segment with the same path has another {@code fileKey}. */
+    /** {@code channel} keeps the inode allocated, so that a new segment with the same path has another {@code fileKey}. */
     private record OpenSegment(Path path, Object fileKey, FileChannel channel) {}
 
     private final Path segmentDirectory;
@@ -36,9 +36,10 @@ final class SegmentDirectorySync implements AutoCloseable {
         close();
         Path openPath = null;
         for (Path path : ReplicaDirectory.listDirectory(segmentDirectory)) {
-            if (LogSegmentPath.matchLogSegment(path) != null) {
+            String name = path.toFile().getName();
+            if (name.startsWith(SEGMENT_PREFIX)) {
                 ChecksummedFile.syncPath(path);
-                openPath = path.toFile().getName().startsWith(OPEN_SEGMENT_PREFIX) ? path : openPath;
+                openPath = name.startsWith(OPEN_SEGMENT_PREFIX) ? path : openPath;
             }
         }
         ChecksummedFile.syncPath(segmentDirectory);

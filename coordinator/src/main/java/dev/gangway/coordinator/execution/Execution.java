@@ -193,19 +193,11 @@ public final class Execution {
             String workerId = requireNonNull(suspects.findMostVotedNode());
             WorkerSession suspect = membership.findLiveWorker(workerId);
             if (suspect != null && brokenLinks.isHostAffected(suspect.getHost())) {
-                excludeHost(suspect.getHost(), cause);
+                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.BROKEN_LINK, cause);
             } else {
                 membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
             }
             fail(new AttemptFailure(workerId, cause, false));
-        }
-    }
-
-    private void excludeHost(String host, String cause) {
-        for (WorkerSession worker : membership.getWorkers()) {
-            if (worker.getHost().equals(host)) {
-                membership.getExclusions().recordFault(worker.getNodeId(), Exclusions.Fault.BLOCKING, cause);
-            }
         }
     }
 

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,13 +40,20 @@ final class StallMonitor {
     private static final long MAX_OUTLIER_TIMEOUT_MS = 20_000;
     private static final long SLOW_COMMIT_MS = 200;
 
+    /** Above two consecutive retransmission timeouts of TCP and one epoch. */
+    private static final long BROKEN_LINK_TIMEOUT_MS = 1_000;
+
+    private static final long MAX_PROGRESS_AGE_MS = 400;
+
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
     private final AttemptDriver driver;
     private final Map<Integer, MemberProgress> progressByMember = new TreeMap<>();
+    private final long[] progressTimesMs;
     private final SlowWorkerDetector slowWorkers;
+    private final BrokenLinkDetector brokenLinks;
     private final long firstEpoch;
     private long completeEpoch;
     private long lastProgressMs;
@@ -57,7 +66,9 @@ final class StallMonitor {
         this.membership = membership;
         this.driver = driver;
         health = new ShardHealth(membership);
+        progressTimesMs = new long[driver.getGroup().members().size()];
         slowWorkers = new SlowWorkerDetector(driver);
+        brokenLinks = new BrokenLinkDetector(membership, driver);
         firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
         completeEpoch = driver.getCollector().getCompleteEpoch();
         lastProgressMs = clock.getTimeMs();
@@ -67,6 +78,7 @@ final class StallMonitor {
 
     void recordProgress(MemberProgress progress) {
         progressByMember.put(progress.memberIndex(), progress);
+        progressTimesMs[progress.memberIndex()] = clock.getTimeMs();
     }
 
     long countRestoringMembers() {
@@ -105,14 +117,34 @@ final class StallMonitor {
             lastRestoreProgressMs = nowMs;
         }
         long stallMs = nowMs - Math.max(Math.max(lastProgressMs, lastRestoreProgressMs), logHealthySinceMs);
+        boolean progressIsRecent =
+                Arrays.stream(progressTimesMs).allMatch(timeMs -> nowMs - timeMs <= MAX_PROGRESS_AGE_MS);
+        brokenLinks.addSample(stallMs > 0 && progressIsRecent ? progressByMember : Map.of());
+        String host = stallMs >= findBrokenLinkTimeoutMs() ? brokenLinks.findAffectedHost() : null;
+        if (host != null) {
+            String cause = "cannot exchange frames with another host";
+            membership.excludeWorkers(host, Exclusions.Fault.BROKEN_LINK, "is on a host that " + cause);
+            return new AttemptFailure(null, "host " + host + " " + cause, false);
+        }
         if (stallMs >= findStallTimeoutMs()) {
             String workerId = findBlockingWorker();
             return workerId == null
                     ? null
                     : excludeWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
         }
-        sampleSlowWorker(nowMs);
-        return null;
+        long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
+        boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
+        sampleBottleneck(slow);
+        return slow ? excludeSlowWorkers() : null;
+    }
+
+    /** While a worker is excluded, general packet loss is as likely as a second broken link. */
+    private long findBrokenLinkTimeoutMs() {
+        if (membership.countExcluded(membership.getWorkers()) > 0) {
+            return Math.max(STALL_TIMEOUT_MS, computeOutlierTimeoutMs());
+        }
+        long timeoutMs = (completeEpoch < firstEpoch ? 2 : 1) * BROKEN_LINK_TIMEOUT_MS;
+        return Math.max(timeoutMs, 2 * driver.getMetrics().getRecentMaxCommitLatencyMs());
     }
 
     private boolean isRestoreAdvancing() {
@@ -169,7 +201,7 @@ final class StallMonitor {
         String logNodeId = requireNonNull(logNodes.findMostVotedNode());
         boolean leadersCanMove = membership.getLogNodes().size() > 1
                 && logNodes.countNodes() == 1
-                && membership.getLogNodes().stream().noneMatch(node -> exclusions.isExcluded(node.getNodeId()));
+                && membership.countExcluded(membership.getLogNodes()) == 0;
         if (!leadersCanMove && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         }
@@ -203,16 +235,28 @@ final class StallMonitor {
     }
 
     /** Excludes a worker that is the bottleneck for 10 s. The scheduler then moves its tasks in a planned move. */
-    private void sampleSlowWorker(long nowMs) {
-        long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
-        boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
-        String workerId = slowWorkers.addSample(slow, progressByMember.values());
+    private void sampleBottleneck(boolean commitsAreSlow) {
+        String workerId = slowWorkers.addSample(commitsAreSlow, progressByMember.values());
         // If a worker is already excluded and another is slow, the work is more likely the cause than the workers.
-        if (workerId != null
-                && membership.getWorkers().stream()
-                        .noneMatch(node -> membership.getExclusions().isExcluded(node.getNodeId()))) {
+        if (workerId != null && membership.countExcluded(membership.getWorkers()) == 0) {
             membership.getExclusions().recordFault(workerId, Exclusions.Fault.SLOW, "was slow for 10 s");
         }
+    }
+
+    /** A preload would last as long as the latency stays high, so the standby copies take over at once. */
+    private @Nullable AttemptFailure excludeSlowWorkers() {
+        Exclusions exclusions = membership.getExclusions();
+        List<String> slowIds = membership.getDelays().findSlowWorkers().stream()
+                .filter(driver::hasWorker)
+                .map(Session::getNodeId)
+                .filter(workerId -> !exclusions.isExcluded(workerId))
+                .toList();
+        if (slowIds.isEmpty() || !membership.mayExcludeSlowNode(membership.getWorkers())) {
+            return null;
+        }
+        String cause = "answers far more slowly than its peers";
+        slowIds.forEach(workerId -> exclusions.recordFault(workerId, Exclusions.Fault.SLOW, cause));
+        return new AttemptFailure(slowIds.get(0), "worker " + slowIds.get(0) + " " + cause, false);
     }
 
     private AttemptFailure excludeWorker(String workerId, String cause) {

@@ -1,15 +1,24 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.ExclusionRecord;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Transaction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps work away from nodes that keep failing. Each fault adds to a node's score. From a score of {@link #THRESHOLD} the
- * node is excluded, for a time that doubles with each further point. A period without a fault resets the score.
+ * node is excluded, for a time that doubles with each further point, and then for as long as it answers more slowly than
+ * its peers. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
  */
 public final class Exclusions {
     /** The severity of a fault. */
@@ -20,6 +29,8 @@ public final class Exclusions {
         ERROR(2),
         /** The node is alive and blocks a job. Excludes at once. */
         BLOCKING(3),
+        /** The node's host cannot exchange frames with another. Only a new attempt shows whether that has ended. */
+        BROKEN_LINK(4),
         /** The node slows a job. Excludes for longer, since each new trial slows the job until it is detected again. */
         SLOW(5);
 
@@ -30,7 +41,7 @@ public final class Exclusions {
         }
     }
 
-    /** An exclusion that ends at {@code endMs} of the {@link LeaderClock}. */
+    /** A node's recent faults. They exclude it at least until {@code endMs} of the {@link LeaderClock}. */
     public record Exclusion(int score, long endMs, String cause) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Exclusions.class);
@@ -38,23 +49,31 @@ public final class Exclusions {
     private static final int MAX_SCORE = THRESHOLD + 5;
     private static final long MIN_DURATION_MS = 10_000;
     private static final long SCORE_RESET_MS = 120_000;
+    private static final long CHECK_INTERVAL_MS = 250;
+    private static final long EXTENSION_MS = 2_000;
 
     private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Predicate<String> isLagging;
     private final Map<String, Exclusion> exclusions = new TreeMap<>();
 
-    Exclusions(LeaderClock clock) {
+    /** An exclusion does not end while {@code isLagging} is true for its node id. */
+    Exclusions(LeaderClock clock, MetadataStore store, Predicate<String> isLagging) {
         this.clock = clock;
+        this.store = store;
+        this.isLagging = isLagging;
+        store.getProposed()
+                .getExclusions()
+                .forEach(stored -> setScore(stored.nodeId(), stored.score(), stored.cause()));
+        clock.repeat(CHECK_INTERVAL_MS, this::maintainExclusions);
     }
 
     public void recordFault(String nodeId, Fault fault, String cause) {
-        long nowMs = clock.getTimeMs();
-        exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
         Exclusion previous = exclusions.get(nodeId);
         int score = Math.min(MAX_SCORE, fault.points + (previous == null ? 0 : previous.score()));
-        long durationMs = score < THRESHOLD ? 0 : MIN_DURATION_MS << (score - THRESHOLD);
-        exclusions.put(nodeId, new Exclusion(score, nowMs + durationMs, cause));
-        if (durationMs > 0) {
-            LOG.warn("Excluding {} for {} ms: {}", nodeId, durationMs, cause);
+        setScore(nodeId, score, cause);
+        if (score >= THRESHOLD) {
+            LOG.warn("Excluding {} for at least {} ms: {}", nodeId, computeDurationMs(score), cause);
         }
     }
 
@@ -68,7 +87,44 @@ public final class Exclusions {
         return findExclusion(nodeId) != null;
     }
 
-    public void clearFaults(String nodeId) {
+    public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
+        transaction.add(new Change.DeleteExclusion(nodeId));
+    }
+
+    private void setScore(String nodeId, int score, String cause) {
+        exclusions.put(nodeId, new Exclusion(score, clock.getTimeMs() + computeDurationMs(score), cause));
+    }
+
+    private static long computeDurationMs(int score) {
+        return score < THRESHOLD ? 0 : MIN_DURATION_MS << (score - THRESHOLD);
+    }
+
+    private void maintainExclusions() {
+        long nowMs = clock.getTimeMs();
+        exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
+        exclusions.replaceAll((nodeId, exclusion) ->
+                isExcluded(nodeId) && exclusion.endMs() - nowMs < EXTENSION_MS / 2 && isLagging.test(nodeId)
+                        ? new Exclusion(exclusion.score(), exclusion.endMs() + EXTENSION_MS, exclusion.cause())
+                        : exclusion);
+        replicateExclusions();
+    }
+
+    private void replicateExclusions() {
+        Metadata metadata = store.getProposed();
+        List<Change> changes = new ArrayList<>();
+        for (ExclusionRecord stored : metadata.getExclusions()) {
+            if (!isExcluded(stored.nodeId())) {
+                LOG.info("The exclusion of {} has ended", stored.nodeId());
+                changes.add(new Change.DeleteExclusion(stored.nodeId()));
+            }
+        }
+        exclusions.forEach((nodeId, exclusion) -> {
+            ExclusionRecord current = new ExclusionRecord(nodeId, exclusion.score(), exclusion.cause());
+            if (isExcluded(nodeId) && !current.equals(metadata.findExclusion(nodeId))) {
+                changes.add(new Change.PutExclusion(current));
+            }
+        });
+        store.propose(changes);
     }
 }

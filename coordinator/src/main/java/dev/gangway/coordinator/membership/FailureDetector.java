@@ -2,16 +2,20 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.clock.RecentMaximum;
+import dev.gangway.protocol.control.CoordinatorSession;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Decides when silence is a failure.
  *
  * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a quiet cluster. It grows with the longest recent gap between the
- * messages of any node that stayed alive, and with this process's own pauses, since both indicate overloaded hosts. A
- * node that has just begun to work is compiling, like the others on its host, and gets a longer timeout.
+ * messages of a node that stayed alive: on the same host, or on a quarter of all hosts, so that one slow host does not
+ * delay detection on the others. It also grows with this process's own pauses. A node that has just begun to work is
+ * compiling, like the others on its host, and gets a longer timeout.
  */
 final class FailureDetector {
     static final long BASE_TIMEOUT_MS = 600;
@@ -20,75 +24,106 @@ final class FailureDetector {
     private static final int GAP_FACTOR = 3;
     private static final long GAP_PERIOD_MS = 5_000;
     private static final long IDLE_TIMEOUT_MS = 3_000;
-    private static final long IDLE_HEARTBEAT_INTERVAL_MS = 500;
-    private static final long WARM_UP_PERIOD_MS = 20_000;
     private static final long WARM_UP_TIMEOUT_MS = 1_200;
     private static final long WARM_UP_TIMEOUT_PER_NODE_MS = 25;
 
     private final LeaderClock clock;
-    private final RecentMaximum gapsMs;
+    private final Map<String, RecentMaximum> gapsMsByHost = new TreeMap<>();
 
     FailureDetector(LeaderClock clock) {
         this.clock = clock;
-        gapsMs = new RecentMaximum(clock, GAP_PERIOD_MS);
+        clock.repeat(GAP_PERIOD_MS, () -> gapsMsByHost.values().removeIf(gapsMs -> gapsMs.getMaximum() == 0));
     }
 
-    void recordMessage(Liveness liveness) {
+    void recordMessage(Session session) {
         long nowMs = clock.getTimeMs();
-        if (liveness.alive && liveness.lastHeardMs - IDLE_HEARTBEAT_INTERVAL_MS >= liveness.busySinceMs) {
-            gapsMs.addValue(nowMs - liveness.lastHeardMs);
+        Liveness liveness = session.getLiveness();
+        long gapMs = nowMs - liveness.lastHeardMs;
+        if (liveness.alive
+                && liveness.lastHeardMs - CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS >= liveness.busySinceMs) {
+            gapsMsByHost
+                    .computeIfAbsent(session.getHost(), host -> new RecentMaximum(clock, GAP_PERIOD_MS))
+                    .addValue(gapMs);
         }
         liveness.lastHeardMs = nowMs;
     }
 
-    /** The timeout of a busy node that has warmed up. */
-    long getTimeoutMs() {
-        long gapMs = Math.max(gapsMs.getMaximum(), clock.getRecentPauseMs(GAP_PERIOD_MS));
-        return Math.min(MAX_ADAPTIVE_TIMEOUT_MS, Math.max(BASE_TIMEOUT_MS, GAP_FACTOR * gapMs));
+    /** The timeout of a busy node that has warmed up, on the host with the longest gaps. */
+    long getLongestTimeoutMs() {
+        return computeTimeoutMs(findGapQuantileMs(1));
+    }
+
+    /** The timeout of a busy node on {@code host} that has warmed up. */
+    long getTimeoutMs(String host) {
+        RecentMaximum gapsMs = gapsMsByHost.get(host);
+        return computeTimeoutMs(Math.max(gapsMs == null ? 0 : gapsMs.getMaximum(), findGapQuantileMs(0.75)));
     }
 
     /**
      * Returns the live sessions that have timed out. If there is one, the result includes the sessions that are about to
-     * time out, so that a host or a partition causes one restart rather than one for each node.
+     * time out, and the idle ones of a host whose busy ones are all silent. So a host or a partition causes one restart,
+     * and that restart deploys to none of its workers.
      */
     List<Session> findSilentSessions(Collection<Session> sessions) {
         long nowMs = clock.getTimeMs();
-
-        long timeoutMs = getTimeoutMs();
         List<Session> silent = new ArrayList<>();
         boolean anyTimedOut = false;
         for (Session session : sessions) {
             Liveness liveness = session.getLiveness();
-            trackBusyPeriod(liveness, session.isBusy(), nowMs);
-            boolean busy = liveness.busySinceMs != Liveness.NEVER;
-            long silenceMs =
-                    nowMs - (busy ? Math.max(liveness.lastHeardMs, liveness.busySinceMs) : liveness.lastHeardMs);
-            if (!liveness.alive || 3 * silenceMs < 2 * timeoutMs) {
+            liveness.trackBusyPeriod(session.isBusy(), nowMs);
+            long silenceMs = liveness.measureSilenceMs(nowMs);
+            if (!liveness.alive || 3 * silenceMs < 2 * (session.isBusy() ? BASE_TIMEOUT_MS : IDLE_TIMEOUT_MS)) {
                 continue;
             }
-            long sessionTimeoutMs = Math.max(timeoutMs, findMinimumTimeoutMs(session, sessions, nowMs));
-            if (3 * silenceMs >= 2 * sessionTimeoutMs) {
+            long timeoutMs = Math.max(getTimeoutMs(session.getHost()), findMinimumTimeoutMs(session, sessions, nowMs));
+            if (3 * silenceMs >= 2 * timeoutMs) {
                 silent.add(session);
-                anyTimedOut |= silenceMs >= sessionTimeoutMs;
+                anyTimedOut |= silenceMs >= timeoutMs;
             }
         }
-        return anyTimedOut ? silent : List.of();
+        if (!anyTimedOut) {
+            return List.of();
+        }
+        silent.addAll(findIdleNeighbors(silent, sessions, nowMs));
+        return silent;
     }
 
-    private static void trackBusyPeriod(Liveness liveness, boolean busy, long nowMs) {
-        liveness.busySinceMs = busy ? Math.min(liveness.busySinceMs, nowMs) : Liveness.NEVER;
-        liveness.firstBusyMs = Math.min(liveness.firstBusyMs, liveness.busySinceMs);
+    private static List<Session> findIdleNeighbors(List<Session> silent, Collection<Session> sessions, long nowMs) {
+        List<String> silentHosts = new ArrayList<>(
+                silent.stream().filter(Session::isBusy).map(Session::getHost).toList());
+        List<Session> others = sessions.stream()
+                .filter(session -> session.isAlive() && !silent.contains(session))
+                .toList();
+        for (Session session : others) {
+            if (session.isBusy() || 2 * session.getLiveness().measureSilenceMs(nowMs) < BASE_TIMEOUT_MS) {
+                silentHosts.removeIf(session.getHost()::equals);
+            }
+        }
+        return others.stream()
+                .filter(session -> silentHosts.contains(session.getHost()))
+                .toList();
+    }
+
+    private long findGapQuantileMs(double quantile) {
+        long[] gapsMs = gapsMsByHost.values().stream()
+                .mapToLong(RecentMaximum::getMaximum)
+                .sorted()
+                .toArray();
+        return gapsMs.length == 0 ? 0 : gapsMs[(int) (quantile * (gapsMs.length - 1))];
+    }
+
+    private long computeTimeoutMs(long gapMs) {
+        long delayMs = Math.max(gapMs, clock.getRecentPauseMs(GAP_PERIOD_MS));
+        return Math.min(MAX_ADAPTIVE_TIMEOUT_MS, Math.max(BASE_TIMEOUT_MS, GAP_FACTOR * delayMs));
     }
 
     private static long findMinimumTimeoutMs(Session session, Collection<Session> sessions, long nowMs) {
-        Liveness liveness = session.getLiveness();
-        boolean idle = liveness.busySinceMs == Liveness.NEVER;
-        if (!idle && nowMs - liveness.firstBusyMs >= WARM_UP_PERIOD_MS) {
+        if (session.isBusy() && !session.getLiveness().isWarmingUp(nowMs)) {
             return 0;
         }
         long hostNodeCount = sessions.stream()
                 .filter(other -> other.getHost().equals(session.getHost()))
                 .count();
-        return (idle ? IDLE_TIMEOUT_MS : WARM_UP_TIMEOUT_MS) + WARM_UP_TIMEOUT_PER_NODE_MS * hostNodeCount;
+        return (session.isBusy() ? WARM_UP_TIMEOUT_MS : IDLE_TIMEOUT_MS) + WARM_UP_TIMEOUT_PER_NODE_MS * hostNodeCount;
     }
 }

@@ -15,6 +15,7 @@ public final class LogSession extends Session {
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of());
+    private final DelayHistory writeDelays = new DelayHistory();
     private long lastHeartbeatMs;
     private long lastSlowMs;
 
@@ -43,7 +44,7 @@ public final class LogSession extends Session {
 
     void recordHeartbeat(NodeMessage.LogHeartbeat newHeartbeat, long nowMs) {
         if (nowMs - lastHeartbeatMs >= CoordinatorSession.HEARTBEAT_INTERVAL_MS + SLOW_OPERATION_MS
-                || newHeartbeat.shards().stream().anyMatch(LogSession::isSlow)) {
+                || findWriteDelayMs(newHeartbeat) >= SLOW_OPERATION_MS) {
             lastSlowMs = nowMs;
         }
         lastHeartbeatMs = nowMs;
@@ -52,9 +53,22 @@ public final class LogSession extends Session {
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
     }
 
-    private static boolean isSlow(ShardReport report) {
-        return report.stalledMs() >= SLOW_OPERATION_MS
-                && (report.state() == ShardReport.State.FOLLOWING || report.state() == ShardReport.State.LEADING);
+    DelayHistory getWriteDelays() {
+        return writeDelays;
+    }
+
+    void sampleWriteDelay(long nowMs) {
+        writeDelays.addSample(nowMs, (double) findWriteDelayMs(heartbeat));
+    }
+
+    /** The age of the oldest unfinished operation of a healthy replica. */
+    private static long findWriteDelayMs(NodeMessage.LogHeartbeat heartbeat) {
+        return heartbeat.shards().stream()
+                .filter(report ->
+                        report.state() == ShardReport.State.FOLLOWING || report.state() == ShardReport.State.LEADING)
+                .mapToLong(ShardReport::stalledMs)
+                .max()
+                .orElse(0);
     }
 
     @Override

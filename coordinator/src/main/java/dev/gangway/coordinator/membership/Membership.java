@@ -43,6 +43,9 @@ public final class Membership {
         /** The nodes were alive or awaited, and are now neither. */
         void onLoss(List<String> nodeIds, String cause);
 
+        /** A restart that waited for {@link #isAwaitingWorkers} may proceed. */
+        void onHostVerified();
+
         /** This leader hears too few nodes. Returns whether it has asked another coordinator to lead. */
         boolean onIsolation();
     }
@@ -52,6 +55,8 @@ public final class Membership {
     private final Listener listener;
     private final FailureDetector detector;
     private final Exclusions exclusions;
+    private final DelayMonitor delays;
+    private final HostVerifier hostVerifier;
     private final Map<String, Session> sessions = new TreeMap<>();
     private final Map<String, WorkerSession> workers = new TreeMap<>();
     private final Map<String, LogSession> logNodes = new TreeMap<>();
@@ -66,7 +71,12 @@ public final class Membership {
         this.store = store;
         this.listener = listener;
         detector = new FailureDetector(clock);
-        exclusions = new Exclusions(clock);
+        exclusions = new Exclusions(clock, store, this::isLagging);
+        delays = new DelayMonitor(clock, workers.values(), logNodes.values(), exclusions::isExcluded);
+        hostVerifier = new HostVerifier(clock, detector, lost -> {
+            declareLost(lost, "did not answer after another worker of its host had ended");
+            listener.onHostVerified();
+        });
         Metadata metadata = store.getCommitted();
         awaitedNodeIds.addAll(metadata.countUsedSlots().keySet());
         metadata.getLogNodes().stream()
@@ -78,6 +88,10 @@ public final class Membership {
 
     public Exclusions getExclusions() {
         return exclusions;
+    }
+
+    public DelayMonitor getDelays() {
+        return delays;
     }
 
     /** Includes silent sessions. */
@@ -104,8 +118,11 @@ public final class Membership {
         return awaitedNodeIds.contains(nodeId);
     }
 
+    /** Whether it is not yet known which workers are alive. */
     public boolean isAwaitingWorkers() {
-        return awaitedNodeIds.stream().anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) == null);
+        return hostVerifier.isVerifying()
+                || awaitedNodeIds.stream()
+                        .anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) == null);
     }
 
     /** Whether nodes may be missing only because they have not yet found this leader. */
@@ -120,9 +137,24 @@ public final class Membership {
         return clock.getTimeMs() - lastWorkerJoinMs;
     }
 
-    /** The current silence timeout, which grows on overloaded hosts. */
+    /** The longest current silence timeout, which grows on overloaded hosts. */
     public long getTimeoutMs() {
-        return detector.getTimeoutMs();
+        return detector.getLongestTimeoutMs();
+    }
+
+    public long countExcluded(Collection<? extends Session> nodes) {
+        return nodes.stream()
+                .filter(node -> exclusions.isExcluded(node.getNodeId()))
+                .count();
+    }
+
+    /** The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the limit. */
+    public boolean mayExcludeSlowNode(Collection<? extends Session> peers) {
+        return countExcluded(peers) < Math.max(1, peers.size() / 4);
+    }
+
+    public void excludeWorkers(String host, Exclusions.Fault fault, String cause) {
+        listLiveWorkers(host).forEach(worker -> exclusions.recordFault(worker.getNodeId(), fault, cause));
     }
 
     /** Ends the grace period of one node, because another node has seen it fail. */
@@ -151,6 +183,9 @@ public final class Membership {
         session.send(new CoordinatorMessage.Heartbeat(clock.getWallClockMs()));
         if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
             graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
+            if (session.isBusy()) {
+                session.getLiveness().markResumed();
+            }
         }
         listener.onRegistration(session);
     }
@@ -158,6 +193,17 @@ public final class Membership {
     /** Ends the term: sends every node to the next leader. */
     public void redirectAll(@Nullable Address leaderAddress) {
         sessions.values().forEach(session -> session.getConnection().redirect(leaderAddress));
+    }
+
+    private boolean isLagging(String nodeId) {
+        Session session = sessions.get(nodeId);
+        return session != null && delays.isLagging(session);
+    }
+
+    private List<WorkerSession> listLiveWorkers(String host) {
+        return workers.values().stream()
+                .filter(worker -> worker.isAlive() && worker.getHost().equals(host))
+                .toList();
     }
 
     private @Nullable String findRefusal(Session session) {
@@ -206,11 +252,12 @@ public final class Membership {
         sessions.remove(session.getNodeId());
         workers.remove(session.getNodeId());
         logNodes.remove(session.getNodeId());
+        hostVerifier.forgetSession(session);
     }
 
     private void handleMessage(Session session, NodeMessage message) {
         Liveness liveness = session.getLiveness();
-        detector.recordMessage(liveness);
+        detector.recordMessage(session);
         lastMessageMs = liveness.lastHeardMs;
         if (!liveness.alive) {
             LOG.info("Node {} is alive again", session.getNodeId());
@@ -218,6 +265,11 @@ public final class Membership {
             if (session instanceof WorkerSession) {
                 lastWorkerJoinMs = liveness.lastHeardMs;
             }
+        }
+        if (message instanceof NodeMessage.ProbeReply reply) {
+            session.recordProbeReply(liveness.lastHeardMs, clock.getNanoTime() - reply.timeNs());
+            hostVerifier.handleReply(session, reply.timeNs());
+            return;
         }
         if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
@@ -229,6 +281,7 @@ public final class Membership {
     }
 
     private void handleClose(Session session, boolean expectedBack) {
+        boolean verified = hostVerifier.isVerifying(session.getHost());
         removeSession(session);
         if (!session.isAlive()) {
             return;
@@ -237,11 +290,23 @@ public final class Membership {
             awaitedNodeIds.add(session.getNodeId());
             graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
         } else {
+            if (session instanceof WorkerSession && !verified) {
+                hostVerifier.verifyHost(session.getHost(), listLiveWorkers(session.getHost()));
+            }
             listener.onLoss(List.of(session.getNodeId()), "closed its connection");
         }
     }
 
+    private void declareLost(List<Session> silent, String cause) {
+        List<Session> lost = silent.stream().filter(Session::isAlive).toList();
+        if (!lost.isEmpty()) {
+            lost.forEach(session -> session.getLiveness().alive = false);
+            listener.onLoss(lost.stream().map(Session::getNodeId).toList(), cause);
+        }
+    }
+
     private void detectFailures() {
+        hostVerifier.checkTimeouts();
         long nowMs = clock.getTimeMs();
         List<Session> silent = detector.findSilentSessions(sessions.values());
         List<String> overdue = nowMs >= graceEndMs ? List.copyOf(awaitedNodeIds) : List.of();
@@ -253,10 +318,10 @@ public final class Membership {
             return;
         }
         if (!silent.isEmpty()) {
-            silent.forEach(session -> session.getLiveness().alive = false);
-            listener.onLoss(
-                    silent.stream().map(Session::getNodeId).toList(),
-                    "was silent for at least " + getTimeoutMs() + " ms");
+            declareLost(
+                    silent,
+                    "was silent for at least "
+                            + detector.getTimeoutMs(silent.get(0).getHost()) + " ms");
         }
         if (!overdue.isEmpty()) {
             awaitedNodeIds.clear();

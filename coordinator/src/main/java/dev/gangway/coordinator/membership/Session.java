@@ -12,6 +12,8 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     private final long incarnation;
     private final String host;
     private final Liveness liveness;
+    private final DelayHistory roundTrips = new DelayHistory();
+    private int unansweredProbeCount;
     private boolean sentSinceCheck;
     private long clockOffsetMs;
 
@@ -25,19 +27,33 @@ public abstract sealed class Session permits WorkerSession, LogSession {
 
     /** Encodes {@code message} once for all {@code sessions}. */
     public static void broadcast(Collection<? extends Session> sessions, CoordinatorMessage message) {
+        sessions.forEach(Session::markSent);
+        sendToAll(sessions, message);
+    }
+
+    /** A probe does not replace a heartbeat, which carries the time. */
+    static void sendProbe(Collection<? extends Session> sessions, CoordinatorMessage.Probe probe) {
+        for (Session session : sessions) {
+            session.unansweredProbeCount++;
+        }
+        sendToAll(sessions, probe);
+    }
+
+    private static void sendToAll(Collection<? extends Session> sessions, CoordinatorMessage message) {
         if (sessions.isEmpty()) {
             return;
         }
         Session first = sessions.iterator().next();
         ByteBuf frame = first.connection.encode(message);
         for (Session session : sessions) {
-            session.sendFrame(frame.retainedDuplicate());
+            session.connection.send(frame.retainedDuplicate());
         }
         frame.release();
     }
 
     public final void send(CoordinatorMessage message) {
-        sendFrame(connection.encode(message));
+        markSent();
+        connection.send(connection.encode(message));
     }
 
     public final String getNodeId() {
@@ -72,6 +88,19 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         return liveness;
     }
 
+    final DelayHistory getRoundTrips() {
+        return roundTrips;
+    }
+
+    final boolean hasUnansweredProbe() {
+        return unansweredProbeCount > 0;
+    }
+
+    final void recordProbeReply(long nowMs, long roundTripNs) {
+        unansweredProbeCount--;
+        roundTrips.addSample(nowMs, (double) roundTripNs / 1e6);
+    }
+
     final void setClockOffsetMs(long offsetMs) {
         clockOffsetMs = offsetMs;
     }
@@ -83,8 +112,7 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         return sent;
     }
 
-    private void sendFrame(ByteBuf frame) {
+    private void markSent() {
         sentSinceCheck = true;
-        connection.send(frame);
     }
 }

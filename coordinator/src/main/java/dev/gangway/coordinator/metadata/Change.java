@@ -47,6 +47,20 @@ public sealed interface Change {
         }
     }
 
+    record PutExclusion(ExclusionRecord exclusion) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putExclusion(exclusion);
+        }
+    }
+
+    record DeleteExclusion(String nodeId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.deleteExclusion(nodeId);
+        }
+    }
+
     record PutShard(ShardInfo shard) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

@@ -29,6 +29,7 @@ public final class Metadata {
     private final Map<Long, Job> jobs = new TreeMap<>();
     private final Map<String, GroupOffsets> consumerGroups = new TreeMap<>();
     private final GroupMemberships groupMemberships = new GroupMemberships();
+    private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
     private final Set<String> requestIds = new LinkedHashSet<>();
     private @Nullable String clusterId;
     private long lastCommandId;
@@ -50,6 +51,7 @@ public final class Metadata {
         snapshot.consumerGroups().forEach(group -> consumerGroups.put(group.name(), group));
         snapshot.groupMemberships().forEach(this::putGroupMembership);
         requestIds.addAll(snapshot.requestIds());
+        snapshot.exclusions().forEach(this::putExclusion);
         clusterId = snapshot.clusterId();
         lastCommandId = snapshot.lastCommandId();
         topologyVersion = snapshot.topologyVersion();
@@ -77,7 +79,8 @@ public final class Metadata {
                 List.copyOf(jobs.values()),
                 List.copyOf(consumerGroups.values()),
                 groupMemberships.toSnapshot(),
-                List.copyOf(requestIds));
+                List.copyOf(requestIds),
+                List.copyOf(exclusions.values()));
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -130,6 +133,14 @@ public final class Metadata {
 
     public Collection<LogNodeRecord> getLogNodes() {
         return Collections.unmodifiableCollection(logNodes.values());
+    }
+
+    public Collection<ExclusionRecord> getExclusions() {
+        return Collections.unmodifiableCollection(exclusions.values());
+    }
+
+    public @Nullable ExclusionRecord findExclusion(String nodeId) {
+        return exclusions.get(nodeId);
     }
 
     public Collection<ShardInfo> getShards() {
@@ -251,6 +262,14 @@ public final class Metadata {
         if (logNodes.remove(nodeId) != null) {
             topologyVersion++;
         }
+    }
+
+    void putExclusion(ExclusionRecord exclusion) {
+        exclusions.put(exclusion.nodeId(), exclusion);
+    }
+
+    void deleteExclusion(String nodeId) {
+        exclusions.remove(nodeId);
     }
 
     void putShard(ShardInfo shard) {

@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +16,10 @@ import java.util.zip.CRC32C;
  * default in place of a missing one, such as an attempt number of 0, would be a wrong state.
  */
 final class MetadataCodec {
-    private static final byte VERSION = 1;
+    /** Version 2 added exclusions. */
+    private static final byte VERSION = 2;
+
+    private static final byte OLDEST_VERSION = 1;
     private static final int HEADER_BYTES = 5;
     private static final ObjectMapper MAPPER =
             new CBORMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
@@ -43,17 +47,25 @@ final class MetadataCodec {
         if (bytes.length < HEADER_BYTES) {
             throw new IllegalStateException("metadata record of " + bytes.length + " bytes has no header");
         }
-        if (bytes[0] != VERSION) {
-            throw new IllegalStateException("metadata version=" + bytes[0] + " is not the supported " + VERSION);
+        byte version = bytes[0];
+        if (version < OLDEST_VERSION || version > VERSION) {
+            throw new IllegalStateException("metadata version=" + version + " is not in the supported range from "
+                    + OLDEST_VERSION + " to " + VERSION);
         }
         if (ByteBuffer.wrap(bytes).getInt(1) != computeChecksum(bytes, HEADER_BYTES)) {
             throw new IllegalStateException("metadata record of " + bytes.length + " bytes has a wrong checksum");
         }
         try {
+            if (version == 1 && type == Snapshot.class) {
+                ObjectNode snapshot =
+                        MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, ObjectNode.class);
+                snapshot.putArray("exclusions");
+                return MAPPER.treeToValue(snapshot, type);
+            }
             return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
         } catch (IOException e) {
             // Without the cause, whose long stack trace would push this message out of the reported end of the log.
-            throw new IllegalStateException("a metadata " + type.getSimpleName() + " has version=" + VERSION
+            throw new IllegalStateException("a metadata " + type.getSimpleName() + " has version=" + version
                     + " but not its fields, so another release wrote it; start that release: " + e.getMessage());
         }
     }

@@ -23,4 +23,5 @@ record Snapshot(
         List<Job> jobs,
         List<GroupOffsets> consumerGroups,
         Map<String, GroupMembership> groupMemberships,
-        List<String> requestIds) {}
+        List<String> requestIds,
+        List<ExclusionRecord> exclusions) {}

@@ -55,6 +55,11 @@ public final class MovePlanner {
     private final WorkerPool pool;
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
     private long preloadStartMs;
+    private @Nullable PlanInput plannedInput;
+    private Map<Long, TaskGroup> plannedTargets = Map.of();
+
+    /** A job's placement and definition change only with {@code lastAttempt}. */
+    private record PlanInput(long lastAttempt, List<WorkerSlots> workers, Map<Long, Integer> allocation) {}
 
     public MovePlanner(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -122,11 +127,7 @@ public final class MovePlanner {
             return;
         }
         Map<Long, TaskGroup> targets =
-                GroupPlanner.planGroups(workers, metadata.getJobs(), allocation, GroupPlanner.Goal.BALANCE);
-        targets.entrySet()
-                .removeIf(entry -> entry.getValue()
-                        .hasSamePlacement(
-                                requireNonNull(metadata.getJob(entry.getKey()).findActiveGroup())));
+                findTargets(metadata, new PlanInput(metadata.getLastAttempt(), workers, allocation));
         Map<Long, TaskGroup> currentTargets = new TreeMap<>();
         movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
         if (!targets.equals(currentTargets)) {
@@ -136,6 +137,21 @@ public final class MovePlanner {
                 || clock.getTimeMs() - preloadStartMs >= PRELOAD_TIMEOUT_MS) {
             switchPlacements(workers);
         }
+    }
+
+    /** The balanced placements that differ from the current ones. Planning delays commits, so equal input is planned once. */
+    private Map<Long, TaskGroup> findTargets(Metadata metadata, PlanInput input) {
+        if (!input.equals(plannedInput)) {
+            plannedInput = input;
+            plannedTargets = GroupPlanner.planGroups(
+                    input.workers(), metadata.getJobs(), input.allocation(), GroupPlanner.Goal.BALANCE);
+            plannedTargets
+                    .entrySet()
+                    .removeIf(entry -> entry.getValue()
+                            .hasSamePlacement(requireNonNull(
+                                    metadata.getJob(entry.getKey()).findActiveGroup())));
+        }
+        return plannedTargets;
     }
 
     private boolean isSteady(Job job) {

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * log; the rules here only decide availability and balance.
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
- * replica is healthy, stalls, is drained or is excluded. It returns to its preferred leader once it has been fully
- * replicated for a while.
+ * replica is healthy, stalls, is slow, is drained or is excluded. It returns to its preferred leader once it has been fully
+ * replicated for a while, and that node answers as quickly as its peers.
  */
 public final class ShardLeaderSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);
@@ -67,7 +68,10 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
-        clock.repeat(CHECK_INTERVAL_MS, this::superviseLeaders);
+        clock.repeat(CHECK_INTERVAL_MS, () -> {
+            excludeSlowLeaders();
+            superviseLeaders();
+        });
         clock.repeat(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
     }
 
@@ -94,6 +98,20 @@ public final class ShardLeaderSupervisor {
             }
         }
         store.propose(changes);
+    }
+
+    private void excludeSlowLeaders() {
+        for (Session node : membership.getDelays().findSlowLogNodes()) {
+            String nodeId = node.getNodeId();
+            if (isAcceptableLeader(nodeId)
+                    && membership.mayExcludeSlowNode(membership.getLogNodes())
+                    && store.getProposed().getShards().stream()
+                            .anyMatch(shard -> shard.leader().equals(nodeId))) {
+                membership
+                        .getExclusions()
+                        .recordFault(nodeId, Exclusions.Fault.SLOW, "answers or writes far more slowly than its peers");
+            }
+        }
     }
 
     /** Returns the replicas that should replace the shard's leader; none if it stays. */
@@ -168,6 +186,7 @@ public final class ShardLeaderSupervisor {
             if (preferred != null
                     && !preferred.getNodeId().equals(shard.leader())
                     && isAcceptableLeader(preferred.getNodeId())
+                    && !membership.getDelays().isLagging(preferred)
                     && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
                     && clock.getTimeMs() - trackShard(shard).stableSinceMs >= STABLE_PERIOD_MS) {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
@@ -193,6 +212,7 @@ public final class ShardLeaderSupervisor {
                         .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
                         .count())
                 .thenComparing(node -> countLedShards(shards, node, isPairedShard) == 0)
+                .thenComparing(membership.getDelays()::isLagging)
                 .thenComparingLong(node -> countLedShards(shards, node, other -> true));
     }
 

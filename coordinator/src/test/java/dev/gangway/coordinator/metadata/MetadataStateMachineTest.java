@@ -119,8 +119,8 @@ class MetadataStateMachineTest {
 
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("checksum");
-        snapshot[0] = 2;
-        assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("version=2");
+        snapshot[0] = 99;
+        assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot)).hasMessageContaining("version=99");
     }
 
     @Test

@@ -95,7 +95,11 @@ public final class CoordinatorClient implements CoordinatorSession {
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;
-            listener.onMessage(message);
+            if (message instanceof CoordinatorMessage.Probe probe) {
+                send(new NodeMessage.ProbeReply(probe.timeNs()));
+            } else {
+                listener.onMessage(message);
+            }
         }
     }
 

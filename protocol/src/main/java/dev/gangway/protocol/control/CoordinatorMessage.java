@@ -25,13 +25,17 @@ public sealed interface CoordinatorMessage {
                     Abort.class,
                     Preload.class,
                     Reply.class,
-                    WarmUp.class));
+                    WarmUp.class,
+                    Probe.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
 
     /** Begins a session, and keeps an otherwise silent one open. */
     record Heartbeat(long wallClockMs) implements CoordinatorMessage {}
+
+    /** Measures how quickly the node's event loop answers. {@code timeNs} is a time of the coordinator. */
+    record Probe(long timeNs) implements CoordinatorMessage {}
 
     /** To workers, at registration and on each change. */
     record Topology(LogTopology topology) implements CoordinatorMessage {}

@@ -4,6 +4,9 @@ package dev.gangway.protocol.control;
 public interface CoordinatorSession {
     long HEARTBEAT_INTERVAL_MS = 100;
 
+    /** Of a worker that holds no attempt. */
+    long IDLE_HEARTBEAT_INTERVAL_MS = 500;
+
     /** Drops {@code message} while no connection is open; the node repeats what matters in {@code onConnect}. */
     void send(NodeMessage message);
 
@@ -12,7 +15,7 @@ public interface CoordinatorSession {
         /** A new connection is open. The node sends its registration first. */
         void onConnect();
 
-        /** Never receives {@code NotLeader}. */
+        /** Never receives {@code NotLeader} or {@code Probe}. */
         void onMessage(CoordinatorMessage message);
     }
 }

@@ -29,7 +29,8 @@ public sealed interface NodeMessage {
                     DeleteTopic.class,
                     StoreMembership.class,
                     Reconnecting.class,
-                    Restored.class));
+                    Restored.class,
+                    ProbeReply.class));
 
     /**
      * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
@@ -94,6 +95,9 @@ public sealed interface NodeMessage {
             List<ShardReport> shards,
             List<String> unreachablePeers)
             implements NodeMessage {}
+
+    /** Answers the {@link CoordinatorMessage.Probe} with {@code timeNs}. */
+    record ProbeReply(long timeNs) implements NodeMessage {}
 
     /** The node is alive, and is about to close this connection because the coordinator was silent. */
     record Reconnecting() implements NodeMessage {}

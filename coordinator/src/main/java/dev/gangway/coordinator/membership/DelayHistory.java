@@ -1,0 +1,54 @@
+package dev.gangway.coordinator.membership;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
+
+/** The delays of one kind that one node had in the last {@link #PERIOD_MS}. Times are those of the leader's clock. */
+final class DelayHistory {
+    static final long PERIOD_MS = 15_000;
+
+    /** A delay is sustained only over this many samples, however long they took, so one pause never is. */
+    private static final int MIN_SUSTAINED_SAMPLE_COUNT = 5;
+
+    private static final int MAX_SAMPLE_COUNT = 256;
+
+    private record Sample(long timeMs, double delayMs) {}
+
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    void addSample(long nowMs, double delayMs) {
+        samples.add(new Sample(nowMs, delayMs));
+        while (samples.size() > MAX_SAMPLE_COUNT || nowMs - samples.element().timeMs() > PERIOD_MS) {
+            samples.remove();
+        }
+    }
+
+    /** The mean of the samples after {@code startMs}; NaN if there is none. */
+    double computeMeanMs(long startMs) {
+        return Arrays.stream(listDelaysMs(startMs, 0)).average().orElse(Double.NaN);
+    }
+
+    /** The delay that two thirds of the samples after {@code startMs} reach; 0 if the history does not reach back that far. */
+    double computeSustainedMs(long startMs) {
+        double[] delaysMs = listDelaysMs(startMs, MIN_SUSTAINED_SAMPLE_COUNT);
+        if (delaysMs.length == samples.size() || samples.getLast().timeMs() <= startMs) {
+            return 0;
+        }
+        Arrays.sort(delaysMs);
+        return delaysMs[delaysMs.length / 3];
+    }
+
+    private double[] listDelaysMs(long startMs, int minCount) {
+        double[] delaysMs = new double[samples.size()];
+        int count = 0;
+        for (Iterator<Sample> newestFirst = samples.descendingIterator(); newestFirst.hasNext(); ) {
+            Sample sample = newestFirst.next();
+            if (sample.timeMs() <= startMs && count >= minCount) {
+                break;
+            }
+            delaysMs[count++] = sample.delayMs();
+        }
+        return Arrays.copyOf(delaysMs, count);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Compares the delays of each node with those of its peers: the round trip of a probe through its event loop, and for a
+ * log node the age of its oldest unfinished write. See journal/slow-nodes.md.
+ *
+ * <p>A node is <em>slow</em> if a delay has been many times its peers' for seconds, while theirs are short; so a cold or
+ * overloaded cluster has no slow node. It <em>lags</em> if a mean delay of the last 15 s is noticeably above its peers',
+ * which shows even while it has no work. Work leaves a slow node, and does not return to one that lags.
+ */
+public final class DelayMonitor {
+    private static final long LOG_PROBE_INTERVAL_MS = 100;
+    private static final long WORKER_PROBE_INTERVAL_MS = 200;
+
+    private static final int MIN_PEER_COUNT = 2;
+    private static final double LAG_FACTOR = 1.5;
+
+    /**
+     * One kind of delay, with its limits.
+     *
+     * @param periodMs a node is slow if, for two thirds of this period, the delay reaches {@code minSlowMs} and {@code
+     *     slowFactor} times that of the median peer. If that peer reaches {@code minSlowMs} too, the cluster is overloaded
+     * @param lagMarginMs what a mean may exceed {@link #LAG_FACTOR} times the median peer's by
+     */
+    private record Signal(
+            Function<Session, DelayHistory> history,
+            long periodMs,
+            double minSlowMs,
+            double slowFactor,
+            double lagMarginMs) {}
+
+    private static final List<Signal> LOG_SIGNALS = List.of(
+            new Signal(Session::getRoundTrips, 1_500, 25, 5, 3),
+            new Signal(session -> ((LogSession) session).getWriteDelays(), 1_500, 50, 5, 10));
+
+    /** Moving a worker restarts its group, so it takes more evidence than moving a shard's leader. */
+    private static final List<Signal> WORKER_SIGNALS = List.of(new Signal(Session::getRoundTrips, 3_000, 40, 8, 3));
+
+    private final LeaderClock clock;
+    private final Collection<WorkerSession> workers;
+    private final Collection<LogSession> logNodes;
+
+    /** The collections are live views. Idle workers are probed only while {@code isExcluded} is true for their id. */
+    DelayMonitor(
+            LeaderClock clock,
+            Collection<WorkerSession> workers,
+            Collection<LogSession> logNodes,
+            Predicate<String> isExcluded) {
+        this.clock = clock;
+        this.workers = workers;
+        this.logNodes = logNodes;
+        clock.repeat(LOG_PROBE_INTERVAL_MS, () -> {
+            sendProbes(logNodes, session -> true);
+            logNodes.forEach(session -> session.sampleWriteDelay(clock.getTimeMs()));
+        });
+        clock.repeat(
+                WORKER_PROBE_INTERVAL_MS,
+                () -> sendProbes(workers, session -> session.isBusy() || isExcluded.test(session.getNodeId())));
+    }
+
+    public List<Session> findSlowLogNodes() {
+        return findSlowNodes(logNodes, LOG_SIGNALS, 1);
+    }
+
+    /** Includes the workers on the same hosts that reach half of the limits, so that a slow host causes one restart. */
+    public List<Session> findSlowWorkers() {
+        long nowMs = clock.getTimeMs();
+        List<String> slowHosts = findSlowNodes(workers, WORKER_SIGNALS, 1).stream()
+                .filter(session -> !session.getLiveness().isWarmingUp(nowMs))
+                .map(Session::getHost)
+                .toList();
+        return slowHosts.isEmpty()
+                ? List.of()
+                : findSlowNodes(workers, WORKER_SIGNALS, 0.5).stream()
+                        .filter(session -> slowHosts.contains(session.getHost()))
+                        .toList();
+    }
+
+    public boolean isLagging(Session session) {
+        boolean logNode = session instanceof LogSession;
+        long startMs = clock.getTimeMs() - DelayHistory.PERIOD_MS;
+        for (Signal signal : logNode ? LOG_SIGNALS : WORKER_SIGNALS) {
+            double peerMs = computePeerDelayMs(logNode ? logNodes : workers, session, signal, startMs);
+            if (signal.history().apply(session).computeMeanMs(startMs) > LAG_FACTOR * peerMs + signal.lagMarginMs()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A node has one probe in flight, so a pause is one sample. */
+    private void sendProbes(Collection<? extends Session> sessions, Predicate<Session> selection) {
+        Session.sendProbe(
+                sessions.stream()
+                        .filter(session -> !session.hasUnansweredProbe() && selection.test(session))
+                        .toList(),
+                new CoordinatorMessage.Probe(clock.getNanoTime()));
+    }
+
+    private List<Session> findSlowNodes(Collection<? extends Session> sessions, List<Signal> signals, double scale) {
+        List<Session> slow = new ArrayList<>();
+        for (Session session : sessions) {
+            if (session.isAlive() && signals.stream().anyMatch(signal -> isSlow(sessions, session, signal, scale))) {
+                slow.add(session);
+            }
+        }
+        return slow;
+    }
+
+    private boolean isSlow(Collection<? extends Session> sessions, Session session, Signal signal, double scale) {
+        long startMs = clock.getTimeMs() - signal.periodMs();
+        double delayMs = signal.history().apply(session).computeSustainedMs(startMs) / scale;
+        if (delayMs < signal.minSlowMs()) {
+            return false;
+        }
+        double peerMs = computePeerDelayMs(sessions, session, signal, startMs);
+        return peerMs < signal.minSlowMs() && delayMs >= signal.slowFactor() * peerMs;
+    }
+
+    /** The median of the other nodes' mean delays; NaN, which satisfies no comparison, if too few have samples. */
+    private static double computePeerDelayMs(
+            Collection<? extends Session> sessions, Session session, Signal signal, long startMs) {
+        double[] meansMs = sessions.stream()
+                .filter(peer -> !peer.equals(session) && peer.isAlive())
+                .mapToDouble(peer -> signal.history().apply(peer).computeMeanMs(startMs))
+                .filter(Double::isFinite)
+                .sorted()
+                .toArray();
+        return meansMs.length < MIN_PEER_COUNT ? Double.NaN : meansMs[meansMs.length / 2];
+    }
+}

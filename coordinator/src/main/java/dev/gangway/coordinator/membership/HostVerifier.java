@@ -1,0 +1,92 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Probes the other workers of a host on which one has ended. The kernel closes the sockets of killed processes only after
+ * it has freed their memory, so they close far apart, and a restart for each would deploy to workers that are already dead.
+ *
+ * <p>A verification ends when every worker has answered or closed its connection, or at a timeout. If none has answered by
+ * then, all are lost.
+ */
+final class HostVerifier {
+    /** Once a worker has answered, the host runs, and its busiest workers are not worth a longer stall. */
+    private static final long PARTIAL_TIMEOUT_MS = 100;
+
+    private static final class Verification {
+        final long startNs;
+        final long startMs;
+        final List<Session> unanswered;
+        boolean answered;
+
+        Verification(long startNs, long startMs, List<? extends Session> workers) {
+            this.startNs = startNs;
+            this.startMs = startMs;
+            unanswered = new ArrayList<>(workers);
+        }
+    }
+
+    private final LeaderClock clock;
+    private final FailureDetector detector;
+    private final Consumer<List<Session>> completionListener;
+    private final Map<String, Verification> verificationsByHost = new TreeMap<>();
+
+    /** {@code completionListener} gets the lost workers, usually none, of each verification that ends. */
+    HostVerifier(LeaderClock clock, FailureDetector detector, Consumer<List<Session>> completionListener) {
+        this.clock = clock;
+        this.detector = detector;
+        this.completionListener = completionListener;
+    }
+
+    boolean isVerifying() {
+        return !verificationsByHost.isEmpty();
+    }
+
+    boolean isVerifying(String host) {
+        return verificationsByHost.containsKey(host);
+    }
+
+    /** {@code workers} are the live ones of {@code host}, which is not being verified. */
+    void verifyHost(String host, List<? extends Session> workers) {
+        if (!workers.isEmpty()) {
+            Verification verification = new Verification(clock.getNanoTime(), clock.getTimeMs(), workers);
+            verificationsByHost.put(host, verification);
+            Session.sendProbe(workers, new CoordinatorMessage.Probe(verification.startNs));
+        }
+    }
+
+    void handleReply(Session session, long probeTimeNs) {
+        Verification verification = verificationsByHost.get(session.getHost());
+        if (verification != null && probeTimeNs - verification.startNs >= 0) {
+            verification.answered |= verification.unanswered.remove(session);
+            completeIfDue(session.getHost(), verification);
+        }
+    }
+
+    /** The caller has dealt with the end of {@code session}. */
+    void forgetSession(Session session) {
+        Verification verification = verificationsByHost.get(session.getHost());
+        if (verification != null) {
+            verification.unanswered.remove(session);
+            completeIfDue(session.getHost(), verification);
+        }
+    }
+
+    void checkTimeouts() {
+        new TreeMap<>(verificationsByHost).forEach(this::completeIfDue);
+    }
+
+    private void completeIfDue(String host, Verification verification) {
+        long timeoutMs = verification.answered ? PARTIAL_TIMEOUT_MS : detector.getTimeoutMs(host) / 3;
+        if (verification.unanswered.isEmpty() || clock.getTimeMs() - verification.startMs >= timeoutMs) {
+            verificationsByHost.remove(host);
+            completionListener.accept(verification.answered ? List.of() : verification.unanswered);
+        }
+    }
+}

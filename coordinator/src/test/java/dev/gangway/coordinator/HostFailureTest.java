@@ -1,0 +1,61 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.JobStatus;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HostFailureTest {
+    private static final List<String> FIRST_HOST_IDS = List.of("worker-0", "worker-1", "worker-2", "worker-3");
+
+    private final SimulatedCluster cluster = SimulatedCluster.createWithHosts(4, FIRST_HOST_IDS.size());
+
+    /** Leaves one spare worker on each host. */
+    private void startJob() {
+        cluster.submitJob("job", 12);
+        cluster.runForMs(21_000);
+    }
+
+    private void assertOneRestartWithoutFirstHost(double timeoutSeconds) {
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() > 1, timeoutSeconds);
+        assertThat(job.attempt()).isEqualTo(2);
+        assertThat(job.workers()).hasSize(12).doesNotContainAnyElementsOf(FIRST_HOST_IDS);
+    }
+
+    @Test
+    void killedWorkersWhoseSocketsCloseFarApartCauseOneRestart() {
+        startJob();
+        for (int index = 0; index < FIRST_HOST_IDS.size(); index++) {
+            var host = cluster.getHost(FIRST_HOST_IDS.get(index));
+            host.pause();
+            cluster.simulator.schedule(Duration.ofMillis(120L * index), host::kill);
+        }
+        assertOneRestartWithoutFirstHost(0.4);
+    }
+
+    @Test
+    void partitionedHostCausesOneRestartThatAvoidsItsSpareWorker() {
+        startJob();
+        FIRST_HOST_IDS.forEach(id -> cluster.simulator.getNetwork().isolate(cluster.getHost(id)));
+        assertOneRestartWithoutFirstHost(0.9);
+    }
+
+    @Test
+    void killedWorkerOnALiveHostCostsOneMoreRoundTrip() {
+        startJob();
+        cluster.getHost("worker-0").kill();
+        cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofMillis(5));
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
+                .contains("worker-1", "worker-2");
+    }
+
+    @Test
+    void brokenLinkExcludesOneOfItsHostsInOneRestart() {
+        startJob();
+        cluster.behavior.brokenLink = List.of("worker-1", "worker-5");
+        assertOneRestartWithoutFirstHost(1.5);
+    }
+}

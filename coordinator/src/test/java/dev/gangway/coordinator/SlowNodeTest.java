@@ -1,0 +1,112 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SlowNodeTest {
+    private static SimulatedCluster startJob() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 4);
+        cluster.submitJob("job", 3);
+        cluster.runForMs(3_000);
+        return cluster;
+    }
+
+    private static void waitUntilLeadersLeave(SimulatedCluster cluster, String nodeId) {
+        assertThat(cluster.getNode(nodeId).ledShardCount()).isPositive();
+        cluster.waitUntil(() -> cluster.getNode(nodeId).ledShardCount() == 0, 2);
+    }
+
+    private static long sumLeaderEpochs(SimulatedCluster cluster) {
+        return cluster.getClusterStatus().shards().stream()
+                .mapToLong(shard -> shard.leaderEpoch())
+                .sum();
+    }
+
+    @Test
+    void leadersLeaveASlowLogNodeAndReturnOnlyWhenItAnswersLikeItsPeers() {
+        SimulatedCluster cluster = startJob();
+        cluster.throttleHost("log-1", 90, 7);
+        waitUntilLeadersLeave(cluster, "log-1");
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+
+        // Without its leaders' load the node is far less slow.
+        cluster.throttleHost("log-1", 23, 10);
+        cluster.runForMs(30_000);
+        cluster.getLeaderHost().kill();
+        cluster.runForMs(70_000);
+        assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.EXCLUDED);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+
+        cluster.throttleHost("log-1", 0, 0);
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() > 0, 30);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+    }
+
+    @Test
+    void leadersLeaveALogNodeWithSlowWritesAndUndrainEndsItsExclusion() {
+        SimulatedCluster cluster = startJob();
+        cluster.logNodes.get("log-1").stalledMs = 80;
+        waitUntilLeadersLeave(cluster, "log-1");
+
+        cluster.runForMs(500);
+        cluster.changeNode("log-1", AdminService::undrainNode);
+        cluster.getLeaderHost().kill();
+        cluster.waitUntil(() -> cluster.getNode("log-1").state() == NodeStatus.State.UP, 3);
+    }
+
+    @Test
+    void loadThatSlowsEveryLeaderInTurnExcludesOneNode() {
+        SimulatedCluster cluster = startJob();
+        cluster.logNodes.get("log-1").stalledMs = 80;
+        waitUntilLeadersLeave(cluster, "log-1");
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+
+        cluster.logNodes.get("log-1").stalledMs = 0;
+        cluster.logNodes.get("log-2").stalledMs = 80;
+        cluster.runForMs(20_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+    }
+
+    @Test
+    void overloadedClusterMovesNothing() {
+        SimulatedCluster cluster = startJob();
+        cluster.runForMs(20_000);
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        cluster.logNodes.keySet().forEach(id -> cluster.throttleHost(id, id.equals("log-1") ? 290 : 90, 7));
+        cluster.workers.keySet().forEach(id -> cluster.throttleHost(id, id.equals("worker-1") ? 290 : 90, 7));
+        cluster.runForMs(20_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+    }
+
+    @Test
+    void slowHostLosesAllItsTasksInOneRestartUntilItIsFastAgain() {
+        SimulatedCluster cluster = SimulatedCluster.createWithHosts(4, 2);
+        cluster.submitJob("job", 8);
+        cluster.runForMs(21_000);
+        List<String> slowIds = List.of("worker-2", "worker-3");
+        slowIds.forEach(id -> cluster.throttleHost(id, 250, 30));
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 4);
+        assertThat(job.workers()).hasSize(6).doesNotContainAnyElementsOf(slowIds);
+
+        cluster.runForMs(60_000);
+        assertThat(cluster.getJob("job").workers()).doesNotContainAnyElementsOf(slowIds);
+        slowIds.forEach(id -> cluster.throttleHost(id, 0, 0));
+        cluster.waitUntilRunning("job", status -> status.parallelism() == 8, 20);
+    }
+
+    @Test
+    void slowHostDoesNotDelayTheDetectionOfAPauseOnAnother() {
+        SimulatedCluster cluster = startJob();
+        cluster.throttleHost("log-1", 550, 30);
+        cluster.runForMs(20_000);
+        cluster.getHost("worker-1").pause();
+        cluster.waitUntil(() -> cluster.getJob("job").attempt() == 2, 0.7);
+    }
+}
