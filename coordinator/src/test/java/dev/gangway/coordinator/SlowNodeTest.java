@@ -78,8 +78,8 @@ class SlowNodeTest {
         SimulatedCluster cluster = startJob();
         cluster.runForMs(20_000);
         long leaderEpochSum = sumLeaderEpochs(cluster);
-        cluster.logNodes.keySet().forEach(id -> cluster.throttleHost(id, id.equals("log-1") ? 290 : 90, 7));
-        cluster.workers.keySet().forEach(id -> cluster.throttleHost(id, id.equals("worker-1") ? 290 : 90, 7));
+        cluster.logNodes.keySet().forEach(id -> cluster.throttleHost(id, id.equals("log-1") ? 390 : 130, 7));
+        cluster.workers.keySet().forEach(id -> cluster.throttleHost(id, id.equals("worker-1") ? 390 : 130, 7));
         cluster.runForMs(20_000);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
