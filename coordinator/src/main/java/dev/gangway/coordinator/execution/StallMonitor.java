@@ -134,7 +134,7 @@ final class StallMonitor {
         }
         long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
         boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
-        sampleBottleneck(slow);
+        sampleBottleneck(slow && !membership.getDelays().areWorkersOverloaded());
         return slow ? excludeSlowWorkers() : null;
     }
 

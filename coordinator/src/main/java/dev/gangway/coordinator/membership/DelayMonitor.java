@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the delays of each node with those of its peers: the round trip of a probe through its event loop, and for a
@@ -84,6 +85,12 @@ public final class DelayMonitor {
                         .toList();
     }
 
+    /** Whether most busy workers answer slowly, so that the slowest one is no outlier. */
+    public boolean areWorkersOverloaded() {
+        Signal signal = WORKER_SIGNALS.get(0);
+        return computePeerDelayMs(workers, null, signal, clock.getTimeMs() - signal.periodMs()) >= signal.minSlowMs();
+    }
+
     public boolean isLagging(Session session) {
         boolean logNode = session instanceof LogSession;
         long startMs = clock.getTimeMs() - DelayHistory.PERIOD_MS;
@@ -127,7 +134,7 @@ public final class DelayMonitor {
 
     /** The median of the other nodes' mean delays; NaN, which satisfies no comparison, if too few have samples. */
     private static double computePeerDelayMs(
-            Collection<? extends Session> sessions, Session session, Signal signal, long startMs) {
+            Collection<? extends Session> sessions, @Nullable Session session, Signal signal, long startMs) {
         double[] meansMs = sessions.stream()
                 .filter(peer -> !peer.equals(session) && peer.isAlive())
                 .mapToDouble(peer -> signal.history().apply(peer).computeMeanMs(startMs))
