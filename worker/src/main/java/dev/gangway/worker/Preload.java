@@ -42,6 +42,11 @@ final class Preload implements CopyFollower.Policy {
     }
 
     @Override
+    public boolean isStandby() {
+        return false;
+    }
+
+    @Override
     public boolean sharesLoop() {
         return sharesLoop;
     }

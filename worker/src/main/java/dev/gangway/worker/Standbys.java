@@ -73,6 +73,11 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
+    public boolean isStandby() {
+        return true;
+    }
+
+    @Override
     public boolean sharesLoop() {
         return true;
     }

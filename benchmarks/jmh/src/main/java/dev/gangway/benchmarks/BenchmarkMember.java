@@ -7,7 +7,6 @@ import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
-import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.operators.window.WindowInput;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
@@ -21,12 +20,16 @@ import java.util.stream.Stream;
 
 /** All operators of a member, driven as a worker drives them, but with direct calls for the shuffle and the log. */
 public final class BenchmarkMember {
-    static final int EPOCH_MS = 25;
     static final long START_MS = 1_800_000_000_000L;
     static final int MAX_WORK = 1 << 16;
+    private static final int EVICTING_BYTES = 4 << 20;
+    private static final int CACHE_LINE_WORDS = 8;
 
     private final Workload workload;
     private final JobSpec job;
+    private final int epochMs;
+    private final ChangelogCopies copies;
+    private final long[] evictingWords;
     private final InputGenerator generator;
     private final EventRouter eventRouter;
     private final PartitionReader reader;
@@ -46,9 +49,12 @@ public final class BenchmarkMember {
     public BenchmarkMember(Workload workload) {
         this.workload = workload;
         job = workload.createJob();
+        epochMs = workload.getEpochMs();
+        copies = new ChangelogCopies(workload);
+        evictingWords = new long[workload.hasOption(Workload.Option.COLD_CACHES) ? EVICTING_BYTES / Long.BYTES : 0];
         generator = new InputGenerator(workload);
         eventRouter = new EventRouter(job, this::routeRecord);
-        reader = new SourceOperator(job, eventRouter).startReader(0, 0, 0);
+        reader = new SourceOperator(job, eventRouter).startReader(0, 0, Long.MAX_VALUE);
         deduplicateOperators = Stream.ofNullable(job.deduplicate())
                 .map(unused -> new DeduplicateOperator(job, this::routeRecord, true))
                 .toList();
@@ -88,37 +94,40 @@ public final class BenchmarkMember {
     public String describeSizes() {
         StringBuilder text = new StringBuilder();
         if (job.deduplicate() != null) {
-            text.append("bytes per id: %.1f; ".formatted(computeBytesPerEvent(deduplicateGroups)));
+            text.append("bytes per id: %.1f; ".formatted(workload.computeBytesPerEvent(deduplicateGroups)));
         }
         for (JobSpec.Window window : job.windows()) {
-            double bytesPerEvent = computeBytesPerEvent(windowGroups[window.stageId() - 1]);
+            double bytesPerEvent = workload.computeBytesPerEvent(windowGroups[window.stageId() - 1]);
             text.append("%s bytes per event: %.1f; ".formatted(window.keyField(), bytesPerEvent));
         }
         double eventCount = (double) (clockMs - START_MS) * workload.eventsPerMs();
-        return text + "log bytes per event: %.1f".formatted(logBytes / eventCount);
+        return text + copies.describeSizes() + "log bytes per event: %.1f".formatted(logBytes / eventCount);
     }
 
-    private double computeBytesPerEvent(KeyGroupState[] groups) {
-        double eventCount = (double) groups[0].getHistoryMs() * workload.eventsPerMs();
-        return Stream.of(groups).mapToLong(KeyGroupState::getMemoryBytes).sum() / eventCount;
-    }
-
-    private void runEpoch() {
-        ByteBuf batches = generator.generateBatches(clockMs, EPOCH_MS);
-        clockMs += EPOCH_MS;
-        CpuTimer.countEvents((long) EPOCH_MS * workload.eventsPerMs());
-        CpuTimer.measureSection("source", () -> {
+    void runEpoch() {
+        ByteBuf batches = generator.generateBatches(clockMs, epochMs);
+        clockMs += epochMs;
+        CpuTimer.countEvents((long) epochMs * workload.eventsPerMs());
+        measureStage("source", () -> {
             reader.read(batches, List.of(), clockMs);
             eventRouter.flush();
         });
         long watermark = reader.getWatermark();
         reader.takeCheckpoint(watermark);
         for (DeduplicateOperator operator : deduplicateOperators) {
-            CpuTimer.measureSection("deduplicate", () -> deduplicateEvents(operator, watermark));
+            measureStage("deduplicate", () -> deduplicateEvents(operator, watermark));
         }
         for (JobSpec.Window window : job.windows()) {
-            CpuTimer.measureSection(window.keyField(), () -> countEvents(window.stageId(), watermark));
+            measureStage(window.keyField(), () -> countEvents(window.stageId(), watermark));
         }
+        copies.followChangelogs(clockMs);
+    }
+
+    private void measureStage(String name, Runnable stage) {
+        for (int index = 0; index < evictingWords.length; index += CACHE_LINE_WORDS) {
+            evictingWords[index]++;
+        }
+        CpuTimer.measureSection(name, stage);
     }
 
     private void deduplicateEvents(DeduplicateOperator operator, long watermark) {
@@ -126,7 +135,7 @@ public final class BenchmarkMember {
                 appendChangelog(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, batch, offset, length);
         for (DeduplicateKeyGroup group : deduplicateGroups) {
             operator.advance(group, watermark, rows, changelog, lateReports);
-            group.release(watermark - 2 * EPOCH_MS);
+            group.release(watermark - 2 * epochMs);
         }
         operator.flush();
     }
@@ -144,12 +153,13 @@ public final class BenchmarkMember {
             }
         }
         for (WindowKeyGroup group : groups) {
-            group.release(watermark - 2 * EPOCH_MS);
+            group.release(watermark - 2 * epochMs);
         }
     }
 
     private void appendChangelog(int stageId, int keyGroup, byte[] batch, int offset, int length) {
         logBytes += length;
+        copies.addBatch(stageId, keyGroup, batch, offset, length);
         if (keyGroup == 0) {
             changelogs.get(stageId).add(Arrays.copyOfRange(batch, offset, offset + length));
         }

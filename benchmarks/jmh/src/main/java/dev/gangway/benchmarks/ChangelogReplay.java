@@ -1,6 +1,7 @@
 package dev.gangway.benchmarks;
 
 import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -26,6 +27,26 @@ public final class ChangelogReplay {
         });
         for (JobSpec.Window window : job.windows()) {
             CpuTimer.measureSection(window.keyField(), () -> restoreWindow(job, window, member));
+        }
+    }
+
+    /** Times only what a standby has left to its promotion. */
+    public static void promoteStandbys(Workload workload, BenchmarkMember member) {
+        JobSpec job = workload.createJob();
+        CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
+        DeduplicateKeyGroup ids = new DeduplicateKeyGroup(job, 0);
+        storeBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, ids);
+        CpuTimer.measureSection("deduplicate", ids::buildIndex);
+        for (JobSpec.Window window : job.windows()) {
+            WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN);
+            storeBatches(member, window.stageId(), group);
+            CpuTimer.measureSection(window.keyField(), () -> group.followAsSuccessor(member.getWatermark()));
+        }
+    }
+
+    private static void storeBatches(BenchmarkMember member, int stageId, KeyGroupState state) {
+        for (byte[] batch : listBatches(member, stageId, state.getHistoryMs())) {
+            state.storeChangelog(batch, 0, batch.length);
         }
     }
 
@@ -56,7 +77,7 @@ public final class ChangelogReplay {
                 .toList();
     }
 
-    private static long getTimestamp(byte[] batch) {
+    static long getTimestamp(byte[] batch) {
         return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
     }
 }

@@ -34,11 +34,16 @@ public class PipelineBenchmark extends CpuBenchmark {
 
     @Benchmark
     public void runEpoch() {
-        member.runEpochs(BenchmarkMember.EPOCH_MS);
+        member.runEpoch();
     }
 
     @Benchmark
     public void restoreKeyGroups() {
         ChangelogReplay.restoreKeyGroups(workload, member);
+    }
+
+    @Benchmark
+    public void promoteStandbys() {
+        ChangelogReplay.promoteStandbys(workload, member);
     }
 }

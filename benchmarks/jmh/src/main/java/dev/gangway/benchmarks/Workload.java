@@ -1,5 +1,6 @@
 package dev.gangway.benchmarks;
 
+import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  */
 public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) {
     private static final double CLUSTER_EVENTS_PER_MS = 2000;
+    private static final int BACKFILL_EPOCH_EVENTS = 85_000;
     private static final long WINDOW_SIZE_MS = 60_000;
     private static final String SCHEMA = """
             {"type": "record", "name": "Authorization", "fields": [
@@ -38,7 +40,15 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         /** One card has half of the events. */
         HOT_CARD,
         NO_DEDUPLICATION,
-        NO_WINDOWS
+        NO_WINDOWS,
+        /** Backfill mode, with epochs of 4 MiB. */
+        BACKFILL,
+        /** The member also stores as many key groups as a standby. */
+        STANDBY,
+        /** The member also keeps as many key groups indexed and counted, as before a planned move. */
+        PRELOAD,
+        /** Other processes evict the L1 and L2 caches before each stage. */
+        COLD_CACHES
     }
 
     /** {@code options} has names of {@link Option}, joined with "+". */
@@ -61,9 +71,20 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         return 1e6 * eventsPerMs / CLUSTER_EVENTS_PER_MS;
     }
 
+    /** The event time of one epoch. */
+    int getEpochMs() {
+        return hasOption(Option.BACKFILL) ? BACKFILL_EPOCH_EVENTS / eventsPerMs : 25;
+    }
+
     /** The event time after which the state no longer grows. */
     long getHistoryMs() {
         return WINDOW_SIZE_MS * Math.max(getFactor(Option.RETENTION_10X), getFactor(Option.WINDOW_10X));
+    }
+
+    /** The memory of all key groups of a stage, for each event of its history. */
+    double computeBytesPerEvent(KeyGroupState[] groups) {
+        double eventCount = (double) groups[0].getHistoryMs() * eventsPerMs;
+        return Stream.of(groups).mapToLong(KeyGroupState::getMemoryBytes).sum() / eventCount;
     }
 
     JobSpec createJob() {
@@ -71,14 +92,14 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
                 hasOption(Option.STRING_IDS) ? "\"string\"" : "{\"type\": \"fixed\", \"name\": \"Id\", \"size\": 16}",
                 hasOption(Option.STRING_CARDS) ? "\"string\"" : "\"long\"");
         JobSpec.Format format = hasOption(Option.JSON) ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
+        JobSpec.Mode mode = hasOption(Option.BACKFILL) ? JobSpec.Mode.BACKFILL : JobSpec.Mode.LIVE;
         long retentionMs = WINDOW_SIZE_MS * getFactor(Option.RETENTION_10X);
         return new JobSpec(
                 "benchmark",
                 1,
                 1,
                 keyGroupCount,
-                new JobSpec.Source(
-                        "input", format, schema, "event_time", 50, 60_000, 2000, 45_000, JobSpec.Mode.LIVE, 0),
+                new JobSpec.Source("input", format, schema, "event_time", 50, 60_000, 2000, 45_000, mode, 0),
                 hasOption(Option.NO_DEDUPLICATION) ? null : new JobSpec.Deduplicate("event_id", retentionMs, "unique"),
                 hasOption(Option.NO_WINDOWS)
                         ? List.of()

@@ -46,6 +46,10 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
 
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
+        if (!ids.isIndexed()) {
+            storeChangelog(batch, offset, length);
+            return;
+        }
         Scratch scratch = SCRATCH.get();
         ChangelogReader entry = scratch.entry;
         IdBatch idBatch = scratch.idBatch;
@@ -55,13 +59,23 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
             while (idBatch.idCount < RESTORE_BATCH_ID_COUNT && entry.readNextEntry()) {
                 idBatch.addId(entry.getTime(), entry.getKeyOffset());
             }
-            ids.restoreIds(idBatch);
+            ids.addIds(idBatch);
         } while (idBatch.idCount == RESTORE_BATCH_ID_COUNT);
     }
 
-    /** Finishes the work that {@link #applyChangelog} has deferred, which the first epoch would do otherwise. */
+    @Override
+    public void storeChangelog(byte[] batch, int offset, int length) {
+        ChangelogReader entry = SCRATCH.get().entry;
+        entry.wrapBatch(batch, offset, length, ids.getLastTime() + 1);
+        ids.dropIndex();
+        while (entry.readNextEntry()) {
+            ids.restoreId(entry.getTime(), batch, entry.getKeyOffset(), entry.getKeyLength());
+        }
+    }
+
+    /** Indexes the ids from the changelog, which the first epoch would do otherwise. */
     public void buildIndex() {
-        ids.indexDeferredIds();
+        ids.buildIndex();
     }
 
     @Override

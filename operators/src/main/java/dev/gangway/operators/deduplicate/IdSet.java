@@ -5,7 +5,6 @@ import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.SegmentedHashTable;
 import dev.gangway.operators.state.StateLimitException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * never depends on when memory was freed. If an id returns after the retention, the value of its new entry is the
  * position of the previous one, which lets an undo restore the slot.
  *
+ * <p>The index is a function of the log, and is built when a lookup first needs it. A standby has none.
+ *
  * <p>A truncated position is unambiguous while it is less than 2^35 below the tail. The log spans at most 5/8 of that,
  * and a sweep removes the dead slots of the whole index each time the tail advances by 1/8.
  */
@@ -22,7 +23,7 @@ final class IdSet extends SegmentedHashTable {
     private static final int POSITION_BITS = PAYLOAD_BITS;
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
-    private static final int MAX_DEFERRED_COUNT = 1 << 23;
+    private static final long SWEEP_ROUND_POSITIONS = 1L << Integer.SIZE;
     private static final int PREFETCH_ID_COUNT = 256;
 
     /** Most ids are new, and the probe for one ends at an empty slot. */
@@ -31,13 +32,10 @@ final class IdSet extends SegmentedHashTable {
     private final long retentionMs;
     private final IdLog log = new IdLog();
     private final IdLog.Cursor candidate = log.createCursor();
-    private long nextSweepPosition = 1L << Integer.SIZE;
-
-    /** The slots of the first restored ids, which are not in the index yet; null once the index is in use. */
-    private long @Nullable [] deferredSlots = new long[0];
-
-    private int deferredCount;
-    private long firstDeferredTime;
+    private long nextSweepPosition;
+    private boolean indexed;
+    /** The time of the last entry that came without a lookup. An undo that reaches it cannot restore the slots. */
+    private long lastRestoredTime = Long.MIN_VALUE;
 
     IdSet(long retentionMs) {
         this.retentionMs = retentionMs;
@@ -56,53 +54,51 @@ final class IdSet extends SegmentedHashTable {
     }
 
     long getTotalMemoryBytes() {
-        long deferredBytes = deferredSlots == null ? 0 : (long) deferredSlots.length * Long.BYTES;
-        return getMemoryBytes() + log.getMemoryBytes() + deferredBytes;
+        return getMemoryBytes() + log.getMemoryBytes();
     }
 
-    /**
-     * Adds ids from the changelog. Those within one retention of the first are all different and need no lookup, so they
-     * are indexed together, by {@link #indexDeferredIds}.
-     */
-    void restoreIds(IdBatch batch) {
-        long[] slots = deferredSlots;
-        if (batch.idCount == 0) {
-            return;
-        }
-        if (deferredCount == 0) {
-            firstDeferredTime = batch.times[0];
-        }
-        int newCount = deferredCount + batch.idCount;
-        if (slots == null
-                || newCount > MAX_DEFERRED_COUNT
-                || batch.times[batch.idCount - 1] - firstDeferredTime > retentionMs) {
-            addIds(batch);
-            return;
-        }
-        if (slots.length < newCount) {
-            slots = Arrays.copyOf(slots, 2 * newCount);
-            deferredSlots = slots;
-        }
-        byte[] array = batch.array;
-        for (int index = 0; index < batch.idCount; index++) {
-            int offset = batch.offsets[index];
-            long position = log.appendEntry(batch.times[index], 0, array, offset, Key.getEncodedLength(array, offset));
-            slots[deferredCount++] = encodeSlot(batch.hashes[index], position);
+    boolean isIndexed() {
+        return indexed;
+    }
+
+    /** Appends an id from the changelog, which is known to be new. Requires that there is no index. */
+    void restoreId(long time, byte[] array, int offset, int length) {
+        log.appendEntry(time, 0, array, offset, length);
+    }
+
+    void dropIndex() {
+        if (indexed) {
+            indexed = false;
+            clearSlots();
         }
     }
 
-    /** Indexes the ids that {@link #restoreIds} has deferred, if any. Later ids are then indexed as they arrive. */
-    void indexDeferredIds() {
-        if (deferredSlots != null && deferredCount > 0) {
-            loadSlots(deferredSlots, deferredCount);
-            deferredSlots = null;
+    /** Indexes the last retention of the log, whose ids all differ. No later copy can duplicate an older entry. */
+    void buildIndex() {
+        if (indexed) {
+            return;
         }
+        indexed = true;
+        lastRestoredTime = log.getLastTime();
+        nextSweepPosition = log.getTailPosition() + SWEEP_ROUND_POSITIONS;
+        if (log.getEntryCount() == 0) {
+            return;
+        }
+        checkLogSpan();
+        startLoad(log.getEntryCount());
+        IdLog.Cursor entry = log.createCursor();
+        for (entry.seekTime(lastRestoredTime - retentionMs);
+                entry.getTime() != EntryCursor.END_TIME;
+                entry.moveToNext()) {
+            loadSlot(encodeSlot(
+                    computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength()), entry.getPosition()));
+        }
+        finishLoad();
     }
 
     /** Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#results}. */
     void addIds(IdBatch batch) {
-        indexDeferredIds();
-        deferredSlots = null;
+        buildIndex();
         for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
             int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
             sweepAheadOfTail();
@@ -119,7 +115,16 @@ final class IdSet extends SegmentedHashTable {
         if (log.getLastTime() < watermark) {
             return;
         }
-        indexDeferredIds();
+        if (watermark <= lastRestoredTime) {
+            dropIndex();
+        }
+        if (indexed) {
+            undoSlots(watermark);
+        }
+        log.truncateFrom(watermark);
+    }
+
+    private void undoSlots(long watermark) {
         IdLog.Cursor entry = log.createCursor();
         entry.seekTime(watermark);
         long newTail = entry.getPosition();
@@ -134,15 +139,12 @@ final class IdSet extends SegmentedHashTable {
                 segment[index] = encodeSlot(hash, Math.max(previous, deadPosition));
             }
         }
-        log.truncateFrom(watermark);
     }
 
     /** Frees entries that no copy at or after {@code watermark} can duplicate. */
     void releaseBefore(long watermark) {
         log.releaseBefore(watermark - retentionMs);
-        if (log.getEntryCount() < deferredCount) {
-            indexDeferredIds();
-        }
+
         shrinkSegment(log.getEntryCount());
     }
 
@@ -191,11 +193,15 @@ final class IdSet extends SegmentedHashTable {
     /** Hash values and positions are swept at the same rate, so one round takes 2^32 positions. */
     private void sweepAheadOfTail() {
         while (nextSweepPosition <= log.getTailPosition()) {
-            if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
-                throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
-                        + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
-            }
+            checkLogSpan();
             nextSweepPosition += sweepNextSegment();
+        }
+    }
+
+    private void checkLogSpan() {
+        if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
+            throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
+                    + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
  * Recycles byte arrays among all key groups of a thread, so that state of constant size produces no garbage. Lengths
  * are powers of two, and the pool keeps at most {@link #MAX_BYTES_PER_LENGTH} of each.
  */
-final class BufferPool {
+public final class BufferPool {
     private static final int MAX_BYTES_PER_LENGTH = 1 << 21;
     static final int MAX_BUFFER_BYTES = 1 << 30;
     private static final ThreadLocal<BufferPool> CURRENT = ThreadLocal.withInitial(BufferPool::new);
@@ -23,7 +23,7 @@ final class BufferPool {
     }
 
     /** Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two. */
-    static byte[] acquireBuffer(int minBytes) {
+    public static byte[] acquireBuffer(int minBytes) {
         if (minBytes <= 0 || minBytes > MAX_BUFFER_BYTES) {
             throw new IllegalStateException("minBytes=" + minBytes + " is not in 1.." + MAX_BUFFER_BYTES);
         }
@@ -33,7 +33,7 @@ final class BufferPool {
     }
 
     /** {@code buffer} came from {@link #acquireBuffer} and is not used again. */
-    static void recycleBuffer(byte[] buffer) {
+    public static void recycleBuffer(byte[] buffer) {
         ArrayDeque<byte[]> free = CURRENT.get().freeBuffers.get(Integer.numberOfTrailingZeros(buffer.length));
         if ((free.size() + 1L) * buffer.length <= MAX_BYTES_PER_LENGTH) {
             free.addLast(buffer);

@@ -5,6 +5,12 @@ public interface KeyGroupState {
     /** Applies one batch as it was written to the changelog. Batches are applied once each, in timestamp order. */
     void applyChangelog(byte[] batch, int offset, int length);
 
+    /**
+     * Like {@link #applyChangelog}, for a standby: it keeps the entries in the least memory and time, and leaves the hash
+     * index and the counts to their first use. See journal/standby-state.md.
+     */
+    void storeChangelog(byte[] batch, int offset, int length);
+
     /** A restore to watermark W applies the batches whose timestamp is above {@code W - getHistoryMs()}. */
     long getHistoryMs();
 

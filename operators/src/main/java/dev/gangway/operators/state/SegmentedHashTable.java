@@ -47,12 +47,19 @@ public abstract class SegmentedHashTable {
 
     /** Buffers that all tables of a thread share. */
     private static final class Scratch {
-        long[] liveSlots = new long[0];
+        private long[] liveSlots = new long[0];
 
         /** One bit for each index of the segment that is being filled. */
         long[] usedBits = new long[0];
 
         private int[] prefetchTargets = new int[0];
+
+        long[] getLiveSlots(int length) {
+            if (liveSlots.length < length) {
+                liveSlots = new long[2 * length];
+            }
+            return liveSlots;
+        }
 
         int[] getPrefetchTargets(int length) {
             if (prefetchTargets.length < length) {
@@ -67,6 +74,8 @@ public abstract class SegmentedHashTable {
     private int segmentCount = 1;
     private long slotCount;
     private int sweepHash;
+    /** During a load, the index after the last slot of each segment. */
+    private int[] loadIndexes = new int[0];
 
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -177,33 +186,56 @@ public abstract class SegmentedHashTable {
         segment[REMAINING_INSERTS_INDEX]++;
     }
 
-    /**
-     * Fills the empty table with the first {@code count} of {@code slots}, which belong to different keys. It sorts them
-     * by segment, so each segment is written once, while it is in the cache.
-     */
-    protected final void loadSlots(long[] slots, int count) {
+    /** Frees all slots. */
+    protected final void clearSlots() {
+        directory = new long[][] {EMPTY_SEGMENT};
         directoryDepth = 0;
-        while (chooseSlotCount(count >>> directoryDepth) > MAX_SEGMENT_WORDS && directoryDepth < MAX_DEPTH) {
+        segmentCount = 1;
+        slotCount = 0;
+        sweepHash = 0;
+    }
+
+    /**
+     * Replaces the content with about {@code expectedCount} slots, which {@link #loadSlot} receives. Those are only
+     * appended to their segments, so {@link #finishLoad} can then arrange each segment while it is in the cache.
+     */
+    protected final void startLoad(long expectedCount) {
+        clearSlots();
+        while ((expectedCount >>> directoryDepth) > MAX_SEGMENT_WORDS * RESIZED_LOAD && directoryDepth < MAX_DEPTH) {
             directoryDepth++;
         }
         segmentCount = 1 << directoryDepth;
         directory = new long[segmentCount][];
-        int[] positions = new int[segmentCount + 1];
-        for (int index = 0; index < count; index++) {
-            positions[getDirectoryIndex(getHash(slots[index])) + 1]++;
-        }
+        loadIndexes = new int[segmentCount];
+        Arrays.fill(loadIndexes, FIRST_SLOT_INDEX);
         for (int directoryIndex = 0; directoryIndex < segmentCount; directoryIndex++) {
-            positions[directoryIndex + 1] += positions[directoryIndex];
+            int segmentSlotCount = chooseSlotCount((int) (expectedCount >>> directoryDepth));
+            installSegment(getFirstHash(directoryIndex), directoryDepth, segmentSlotCount);
         }
-        long[] sortedSlots = new long[count];
-        for (int index = 0; index < count; index++) {
-            sortedSlots[positions[getDirectoryIndex(getHash(slots[index]))]++] = slots[index];
+    }
+
+    /** All slots of a load belong to different keys. */
+    protected final void loadSlot(long slot) {
+        int directoryIndex = getDirectoryIndex(getHash(slot));
+        int index = loadIndexes[directoryIndex]++;
+        if (index == directory[directoryIndex].length) {
+            directory[directoryIndex] = Arrays.copyOf(directory[directoryIndex], 2 * index);
         }
-        for (int directoryIndex = 0, start = 0; directoryIndex < segmentCount; start = positions[directoryIndex++]) {
-            int hash = (int) ((long) directoryIndex << (Integer.SIZE - directoryDepth));
-            int end = positions[directoryIndex];
-            fillSegment(installSegment(hash, directoryDepth, chooseSlotCount(end - start)), sortedSlots, start, end);
+        directory[directoryIndex][index] = slot;
+    }
+
+    protected final void finishLoad() {
+        for (int directoryIndex = 0; directoryIndex < loadIndexes.length; directoryIndex++) {
+            long[] segment = directory[directoryIndex];
+            int liveCount = loadIndexes[directoryIndex] - FIRST_SLOT_INDEX;
+            long[] liveSlots = SCRATCH.get().getLiveSlots(liveCount);
+            System.arraycopy(segment, FIRST_SLOT_INDEX, liveSlots, 0, liveCount);
+            refillSegment(getFirstHash(directoryIndex), liveSlots, liveCount, false);
         }
+    }
+
+    private int getFirstHash(int directoryIndex) {
+        return (int) ((long) directoryIndex << (Integer.SIZE - directoryDepth));
     }
 
     /** Rebuilds one segment, in round-robin order, and returns its {@link #getHashSpan}. */
@@ -221,11 +253,7 @@ public abstract class SegmentedHashTable {
      */
     protected final boolean shrinkSegment(long liveCount) {
         if (liveCount == 0 && slotCount > 0) {
-            directory = new long[][] {EMPTY_SEGMENT};
-            directoryDepth = 0;
-            segmentCount = 1;
-            slotCount = 0;
-            sweepHash = 0;
+            clearSlots();
         }
         if (slotCount <= liveCount / SHRINK_LOAD + (long) MIN_SLOT_COUNT * segmentCount) {
             return false;
@@ -236,11 +264,13 @@ public abstract class SegmentedHashTable {
 
     private void rebuildSegment(int hash) {
         long[] segment = getSegment(hash);
-        Scratch scratch = SCRATCH.get();
-        if (scratch.liveSlots.length < segment.length) {
-            scratch.liveSlots = new long[2 * segment.length];
-        }
-        int liveCount = slotCount == 0 ? 0 : collectLiveSlots(segment, scratch.liveSlots);
+        long[] liveSlots = SCRATCH.get().getLiveSlots(segment.length);
+        refillSegment(hash, liveSlots, slotCount == 0 ? 0 : collectLiveSlots(segment, liveSlots), true);
+    }
+
+    /** Replaces the content of the segment of {@code hash}, in the same array if its size suits {@code liveCount}. */
+    private void refillSegment(int hash, long[] liveSlots, int liveCount, boolean maySplit) {
+        long[] segment = getSegment(hash);
         int depth = (int) segment[DEPTH_INDEX];
         long oldSlotCount = slotCount == 0 ? 0 : segment[SLOT_COUNT_INDEX];
         int newSlotCount = chooseSlotCount(liveCount);
@@ -248,14 +278,14 @@ public abstract class SegmentedHashTable {
                 || (liveCount > MIN_REUSED_LOAD * oldSlotCount && liveCount <= MAX_REUSED_LOAD * oldSlotCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
             segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(oldSlotCount, hash);
-            fillSegment(segment, scratch.liveSlots, 0, liveCount);
+            fillSegment(segment, liveSlots, 0, liveCount);
             return;
         }
         slotCount -= oldSlotCount;
-        if (newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
-            splitSegment(hash, depth, scratch.liveSlots, liveCount);
+        if (maySplit && newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
+            splitSegment(hash, depth, liveSlots, liveCount);
         } else {
-            fillSegment(installSegment(hash, depth, newSlotCount), scratch.liveSlots, 0, liveCount);
+            fillSegment(installSegment(hash, depth, newSlotCount), liveSlots, 0, liveCount);
         }
     }
 

@@ -1,52 +1,134 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.state.BufferPool;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.EntryCursor;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 
-/** Copies of changelog batches whose entries are not in the {@link WindowLog} yet, in time order. */
+/**
+ * Copies of changelog batches whose entries are not in the {@link WindowLog} yet, in time order. A standby keeps a whole
+ * window here, so the batches share pooled chunks.
+ *
+ * <p>Layout of a batch in its chunk: the time of its first entry (long), its timestamp (long), its length (int), its bytes.
+ */
 final class PendingBatches {
-    private record Batch(byte[] bytes, long firstTime, long timestamp) {}
+    private static final int TIMESTAMP_OFFSET = Long.BYTES;
+    private static final int LENGTH_OFFSET = 2 * Long.BYTES;
+    private static final int HEADER_BYTES = LENGTH_OFFSET + Integer.BYTES;
+    private static final int MAX_SHARED_CHUNK_BYTES = 64 << 10;
 
-    private final ArrayDeque<Batch> batches = new ArrayDeque<>(0);
+    /** Has at least one batch, from {@code start} to {@code end}. */
+    private static final class Chunk {
+        final byte[] array;
+        int start;
+        int end;
+        long lastTimestamp;
+
+        Chunk(byte[] array) {
+            this.array = array;
+        }
+
+        int getBatchBytes(int offset) {
+            return HEADER_BYTES + Bytes.getInt(array, offset + LENGTH_OFFSET);
+        }
+    }
+
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
     private long byteCount;
+    private long memoryBytes;
 
     boolean isEmpty() {
-        return batches.isEmpty();
+        return chunks.isEmpty();
     }
 
     long getByteCount() {
         return byteCount;
     }
 
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
     /** The time of the first entry, or {@link EntryCursor#END_TIME}. */
     long getFirstTime() {
-        return batches.isEmpty() ? EntryCursor.END_TIME : batches.getFirst().firstTime();
+        return chunks.isEmpty() ? EntryCursor.END_TIME : readFirstHeader(0);
     }
 
     /** Above the time of every entry. */
     long getEndTime() {
-        return batches.isEmpty() ? Long.MIN_VALUE : batches.getLast().timestamp();
+        return chunks.isEmpty() ? Long.MIN_VALUE : chunks.getLast().lastTimestamp;
     }
 
     /** {@code reader} has wrapped the batch. */
     void addBatch(byte[] batch, int offset, int length, ChangelogReader reader) {
-        byte[] bytes = Arrays.copyOfRange(batch, offset, offset + length);
-        batches.addLast(new Batch(bytes, reader.getBaseTime(), reader.getTimestamp()));
-        byteCount += length;
+        int batchBytes = HEADER_BYTES + length;
+        Chunk chunk = chunks.peekLast();
+        if (chunk == null || chunk.array.length - chunk.end < batchBytes) {
+            // Several batches to a chunk bound the unused space at its end.
+            long sharedBytes = Math.min(MAX_SHARED_CHUNK_BYTES, Math.max(4L * batchBytes, byteCount / 32));
+            chunk = new Chunk(BufferPool.acquireBuffer((int) Math.max(batchBytes, sharedBytes)));
+            chunks.addLast(chunk);
+            memoryBytes += chunk.array.length;
+        }
+        Bytes.putLong(chunk.array, chunk.end, reader.getBaseTime());
+        Bytes.putLong(chunk.array, chunk.end + TIMESTAMP_OFFSET, reader.getTimestamp());
+        Bytes.putInt(chunk.array, chunk.end + LENGTH_OFFSET, length);
+        System.arraycopy(batch, offset, chunk.array, chunk.end + HEADER_BYTES, length);
+        chunk.end += batchBytes;
+        chunk.lastTimestamp = reader.getTimestamp();
+        byteCount += batchBytes;
     }
 
-    byte[] removeFirst() {
-        byte[] bytes = batches.removeFirst().bytes();
-        byteCount -= bytes.length;
-        return bytes;
+    /** Wraps {@code reader} around the first batch, and returns the array that holds it until {@link #removeFirst}. */
+    byte[] readFirst(ChangelogReader reader, long minTime) {
+        Chunk chunk = chunks.getFirst();
+        reader.wrapBatch(
+                chunk.array, chunk.start + HEADER_BYTES, chunk.getBatchBytes(chunk.start) - HEADER_BYTES, minTime);
+        return chunk.array;
+    }
+
+    void removeFirst() {
+        Chunk chunk = chunks.getFirst();
+        int batchBytes = chunk.getBatchBytes(chunk.start);
+        chunk.start += batchBytes;
+        byteCount -= batchBytes;
+        if (chunk.start == chunk.end) {
+            freeChunk(chunks.removeFirst());
+        }
+    }
+
+    /** Removes the batches whose entries are all below {@code time}. */
+    void removeBefore(long time) {
+        while (!chunks.isEmpty() && readFirstHeader(TIMESTAMP_OFFSET) <= time) {
+            removeFirst();
+        }
     }
 
     /** Removes the batches at or after {@code time}, which no batch spans. */
     void truncateFrom(long time) {
-        while (!batches.isEmpty() && batches.getLast().firstTime() >= time) {
-            byteCount -= batches.removeLast().bytes().length;
+        while (getEndTime() > time) {
+            Chunk chunk = chunks.getLast();
+            int end = chunk.start;
+            for (; end < chunk.end && Bytes.getLong(chunk.array, end) < time; end += chunk.getBatchBytes(end)) {
+                chunk.lastTimestamp = Bytes.getLong(chunk.array, end + TIMESTAMP_OFFSET);
+            }
+            byteCount -= chunk.end - end;
+            chunk.end = end;
+            if (end > chunk.start) {
+                return;
+            }
+            freeChunk(chunks.removeLast());
         }
+    }
+
+    private long readFirstHeader(int fieldOffset) {
+        Chunk chunk = chunks.getFirst();
+        return Bytes.getLong(chunk.array, chunk.start + fieldOffset);
+    }
+
+    private void freeChunk(Chunk chunk) {
+        memoryBytes -= chunk.array.length;
+        BufferPool.recycleBuffer(chunk.array);
     }
 }

@@ -104,7 +104,7 @@ final class SlidingWindow {
     }
 
     /**
-     * Moves the window end forwards, at most to the first one above {@link #findNextChangeTime}.
+     * Moves the window end forwards; with rows, at most to the first one above {@link #findNextChangeTime}.
      *
      * @param targetEnd how far the following calls will move it; the counts that they update are prefetched
      * @param writeRows whether to write a row for each key with an entry in the last slide
@@ -191,7 +191,6 @@ final class SlidingWindow {
         return markedCount;
     }
 
-    /** The largest size counts the entry, or {@link WindowRouter} would have dropped it. */
     private void addLateEntry() {
         long eventTime = addCursor.getTime() - Increments.getLatenessMs(addCursor.getIncrement());
         lateEntries.addEntry(eventTime, addCursor.getPosition());

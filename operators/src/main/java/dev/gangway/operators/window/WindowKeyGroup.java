@@ -2,6 +2,7 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.CountRowEncoder;
+import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
@@ -15,6 +16,13 @@ import dev.gangway.protocol.job.Watermarks;
 public final class WindowKeyGroup implements KeyGroupState {
     /** Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of {@link #emit}. */
     private static final int MAX_DIRECT_BYTES = 16 << 10;
+
+    /** Without rows to write, the window end moves in steps of about this size instead of one slide. */
+    private static final long SUPPRESSED_STEP_MS = 64;
+
+    private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
+        throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
+    };
 
     private final int keyGroup;
     private final long largestSizeMs;
@@ -66,14 +74,32 @@ public final class WindowKeyGroup implements KeyGroupState {
     /** Only enqueues the entries; {@link #emit} counts them. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
-        WindowScratch scratch = WindowScratch.getCurrent();
-        long endTime = Math.max(log.getLastTime() + 1, pendingBatches.getEndTime());
-        scratch.entry.wrapBatch(batch, offset, length, Math.max(endTime, slidingWindow.getWindowEnd()));
         if (pendingBatches.isEmpty() && getPendingBytes() <= MAX_DIRECT_BYTES) {
-            appendEntries(batch, scratch);
+            wrapBatch(batch, offset, length);
+            appendEntries(batch, WindowScratch.getCurrent());
         } else {
-            pendingBatches.addBatch(batch, offset, length, scratch.entry);
+            storeChangelog(batch, offset, length);
         }
+    }
+
+    @Override
+    public void storeChangelog(byte[] batch, int offset, int length) {
+        pendingBatches.addBatch(batch, offset, length, wrapBatch(batch, offset, length));
+    }
+
+    /**
+     * The counterpart of {@link #emit} for a standby, which writes no rows and counts no stored batch. It only lets the
+     * entries expire that it counted as an owner, so that {@link #release} frees them.
+     */
+    public void followAsStandby(long watermark) {
+        skipThrough(watermark);
+        emitThrough(Math.min(watermark, pendingBatches.getFirstTime()), Long.MAX_VALUE, NO_ROWS);
+    }
+
+    /** Counts all batches, which must lie below {@code watermark}, for a copy that is about to become the owner. */
+    public void followAsSuccessor(long watermark) {
+        skipThrough(watermark);
+        emit(watermark, Integer.MAX_VALUE, NO_ROWS);
     }
 
     /** Declares that the rows with {@code window_end <= emittedThrough} exist already, and must not be written. */
@@ -95,9 +121,8 @@ public final class WindowKeyGroup implements KeyGroupState {
                 return false;
             }
             WindowScratch scratch = WindowScratch.getCurrent();
-            byte[] batch = pendingBatches.removeFirst();
-            scratch.entry.wrapBatch(batch, 0, batch.length, slidingWindow.getWindowEnd());
-            appendEntries(batch, scratch);
+            appendEntries(pendingBatches.readFirst(scratch.entry, slidingWindow.getWindowEnd()), scratch);
+            pendingBatches.removeFirst();
         }
         return emitThrough(watermark, workLimit, rows);
     }
@@ -154,6 +179,7 @@ public final class WindowKeyGroup implements KeyGroupState {
             log.releaseBefore(minTime);
         }
         keys.shrinkIncrementally();
+        pendingBatches.removeBefore(Math.min(watermark, emittedThrough) - largestSizeMs);
     }
 
     /** Every row with {@code window_end} up to the returned time is written. */
@@ -179,11 +205,18 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     @Override
     public long getMemoryBytes() {
-        return pendingBatches.getByteCount()
+        return pendingBatches.getMemoryBytes()
                 + log.getMemoryBytes()
                 + records.getMemoryBytes()
                 + keys.getMemoryBytes()
                 + slidingWindow.getMemoryBytes();
+    }
+
+    private ChangelogReader wrapBatch(byte[] batch, int offset, int length) {
+        ChangelogReader entry = WindowScratch.getCurrent().entry;
+        long endTime = Math.max(log.getLastTime() + 1, pendingBatches.getEndTime());
+        entry.wrapBatch(batch, offset, length, Math.max(endTime, slidingWindow.getWindowEnd()));
+        return entry;
     }
 
     private long countWork() {
@@ -221,6 +254,10 @@ public final class WindowKeyGroup implements KeyGroupState {
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {
             boolean hasRows = windowEnd > suppressedThrough;
+            if (!hasRows) {
+                windowEnd = slide.findStart(
+                        Math.min(windowEnd + SUPPRESSED_STEP_MS, Math.min(suppressedThrough, targetEnd)));
+            }
             slidingWindow.advanceTo(windowEnd, targetEnd, hasRows && !emitsEveryWindow, scratch);
             if (hasRows && emitsEveryWindow) {
                 slidingWindow.writeAllRows(rowWriter);

@@ -6,6 +6,7 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IdSetTest {
@@ -54,15 +55,42 @@ class IdSetTest {
         int idCount = 100_000;
         IdSet ids = new IdSet(idCount);
         for (int time = 0; time < idCount; time++) {
-            batch.reset(id.setLong(time).getBytes());
-            batch.addId(time, 0);
-            ids.restoreIds(batch);
+            ids.restoreId(time, id.setLong(time).getBytes(), 0, id.getLength());
         }
         int duplicateCount = 0;
         for (int value = 0; value < 2 * idCount; value++) {
             duplicateCount += addId(ids, id.setLong(value), idCount) < 0 ? 1 : 0;
         }
         assertThat(duplicateCount).isEqualTo(idCount);
+    }
+
+    @Test
+    void undoBelowRestoredIdsFindsTheirEarlierCopies() {
+        IdSet ids = new IdSet(10);
+        ids.restoreId(0, id.setLong(7).getBytes(), 0, id.getLength());
+        ids.restoreId(20, id.getBytes(), 0, id.getLength());
+        assertThat(addId(ids, id, 30)).isNegative();
+
+        ids.undoFrom(5);
+
+        assertThat(addId(ids, id, 10)).isNegative();
+        assertThat(addId(ids, id, 11)).isPositive();
+    }
+
+    /** A load sizes the segments for uniform hashes. */
+    @Test
+    void restoredIdsWithSkewedHashesAreFound() {
+        IdSet ids = new IdSet(1);
+        long[] values = LongStream.range(0, 400_000)
+                .filter(value -> IdSet.computeHash(id.setLong(value).getBytes(), 0, id.getLength()) >>> 29 == 0)
+                .toArray();
+        for (long value : values) {
+            ids.restoreId(0, id.setLong(value).getBytes(), 0, id.getLength());
+        }
+
+        assertThat(LongStream.of(values).allMatch(value -> addId(ids, id.setLong(value), 1) < 0))
+                .isTrue();
+        assertThat(addId(ids, id.setLong(-1), 1)).isPositive();
     }
 
     private long addId(IdSet ids, Key key, long time) {

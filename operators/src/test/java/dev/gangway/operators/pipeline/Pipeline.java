@@ -130,7 +130,7 @@ final class Pipeline implements RecordRouter {
         List.of(uniqueRows, idChangelog, exceptionRows).forEach(RecordedTopic::discardUncommittedBatches);
         for (int keyGroup = 0; keyGroup < deduplicateGroups.length; keyGroup++) {
             if (random.nextInt(3) == 0) {
-                deduplicateGroups[keyGroup] = restoreDeduplicateGroup(keyGroup);
+                deduplicateGroups[keyGroup] = restoreDeduplicateGroup(keyGroup, random);
             } else {
                 deduplicateGroups[keyGroup].undo(watermark);
             }
@@ -175,10 +175,17 @@ final class Pipeline implements RecordRouter {
                 + " " + value.get("watermark");
     }
 
-    private DeduplicateKeyGroup restoreDeduplicateGroup(int keyGroup) {
+    private DeduplicateKeyGroup restoreDeduplicateGroup(int keyGroup, Random random) {
         DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, keyGroup);
         for (RecordedTopic.Batch batch : idChangelog.listBatchesAfter(keyGroup, watermark - group.getHistoryMs())) {
-            group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+            if (random.nextInt(4) == 0) {
+                group.storeChangelog(batch.bytes(), 0, batch.bytes().length);
+            } else {
+                group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+            }
+            if (random.nextInt(4) == 0) {
+                group.buildIndex();
+            }
         }
         return group;
     }

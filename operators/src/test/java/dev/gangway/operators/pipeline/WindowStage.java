@@ -24,6 +24,8 @@ final class WindowStage {
     private final JobSpec job;
     private final long historyStart;
     private final long[] committedEmittedThrough;
+    private final WindowKeyGroup[] standbys;
+    private final long[] standbyWatermarks;
 
     WindowStage(JobSpec job, JobSpec.Window window, long historyStart) {
         this.job = job;
@@ -35,6 +37,9 @@ final class WindowStage {
         Arrays.setAll(groups, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart));
         committedEmittedThrough = new long[groups.length];
         Arrays.fill(committedEmittedThrough, Watermarks.MIN);
+        standbys = new WindowKeyGroup[groups.length];
+        Arrays.setAll(standbys, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart));
+        standbyWatermarks = committedEmittedThrough.clone();
     }
 
     void advanceInputs(long watermark) {
@@ -68,10 +73,18 @@ final class WindowStage {
     void releaseCommittedState() {
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
             groups[keyGroup].release(committedEmittedThrough[keyGroup]);
+            for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, standbyWatermarks[keyGroup])) {
+                if (batch.getTimestamp() <= committedEmittedThrough[keyGroup]) {
+                    standbys[keyGroup].storeChangelog(batch.bytes(), 0, batch.bytes().length);
+                    standbys[keyGroup].followAsStandby(batch.getTimestamp());
+                    standbys[keyGroup].release(batch.getTimestamp());
+                    standbyWatermarks[keyGroup] = batch.getTimestamp();
+                }
+            }
         }
     }
 
-    /** Each key group is either undone or restored from its changelog. */
+    /** Each key group is restored from its changelog, or undone, and may then change roles with its standby. */
     void restartAttempt(long committedWatermark, Random random) {
         changelog.discardUncommittedBatches();
         rows.discardUncommittedBatches();
@@ -83,6 +96,9 @@ final class WindowStage {
                 groups[keyGroup].rewind(committedEmittedThrough[keyGroup]);
                 groups[keyGroup].undo(committedWatermark);
                 groups[keyGroup].skipThrough(committedEmittedThrough[keyGroup]);
+                if (random.nextBoolean()) {
+                    promoteStandby(keyGroup, committedWatermark);
+                }
             }
         }
     }
@@ -98,6 +114,18 @@ final class WindowStage {
             rowsByKey.computeIfAbsent(row.key(), unused -> new ArrayList<>()).add(fields);
         }
         return rowsByKey;
+    }
+
+    private void promoteStandby(int keyGroup, long committedWatermark) {
+        WindowKeyGroup group = standbys[keyGroup];
+
+        group.skipThrough(committedEmittedThrough[keyGroup]);
+        for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, standbyWatermarks[keyGroup])) {
+            group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+        }
+        standbys[keyGroup] = groups[keyGroup];
+        standbyWatermarks[keyGroup] = committedWatermark;
+        groups[keyGroup] = group;
     }
 
     private void restoreKeyGroup(int keyGroup, Random random) {

@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.pipeline.Jobs;
 import dev.gangway.operators.state.ChangelogWriter;
@@ -11,6 +12,37 @@ import dev.gangway.protocol.job.Watermarks;
 import org.junit.jupiter.api.Test;
 
 class WindowKeyGroupTest {
+    @Test
+    void formerOwnerAsStandbyKeepsOnlyTheBatchesOfOneWindow() {
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 1000L);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN);
+        for (long time = 0; time < 2000; time += 10) {
+            writeBatch(time, (keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length));
+            group.followAsSuccessor(time + 1);
+            group.release(time + 1);
+        }
+        long ownerBytes = group.getMemoryBytes();
+
+        for (long time = 2000; time < 6000; time += 10) {
+            writeBatch(time, (keyGroup, batch, offset, length) -> group.storeChangelog(batch, offset, length));
+            group.followAsStandby(time + 1);
+            group.release(time + 1);
+        }
+
+        assertThat(group.getMemoryBytes()).isLessThan(ownerBytes / 4);
+    }
+
+    /** 100 new keys at {@code time}. */
+    private static void writeBatch(long time, BatchSink changelog) {
+        Key key = new Key();
+        ChangelogWriter writer = new ChangelogWriter();
+        writer.start(changelog, 0);
+        for (int index = 0; index < 100; index++) {
+            writer.appendEntry(time, 0, key.setLong(100 * time + index).getBytes(), 0, key.getLength());
+        }
+        writer.finish();
+    }
+
     @Test
     void countsExceed32Bits() {
         JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 10, 10L, 20L);

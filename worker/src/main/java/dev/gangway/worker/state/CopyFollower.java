@@ -32,6 +32,9 @@ public final class CopyFollower {
         @Nullable
         KeyGroupReplica openCopy(KeyGroupId id);
 
+        /** Whether the copies only store their entries. Otherwise they are ready to take over at once. */
+        boolean isStandby();
+
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
 
@@ -73,10 +76,11 @@ public final class CopyFollower {
         }
         changelog.fetchCopyBatches(replica, policy.sharesLoop(), batches -> {
             long startNs = loop.getNanoTime();
-            ChangelogFetcher.Result result = batches.applyTo(replica);
+            batches.batches().forEach(batch -> replica.addBatch(batch, policy.isStandby()));
+            ChangelogFetcher.Result result = batches.result();
             // The first batch may begin below the start position, so a copy must not advance before it.
             if (!batches.batches().isEmpty()) {
-                replica.followAppliedBatches();
+                replica.followAppliedBatches(policy.isStandby());
             }
             if (result == ChangelogFetcher.Result.PARTIAL) {
                 long workNs = loop.getNanoTime() - startNs;

@@ -23,8 +23,10 @@ public final class DeduplicateReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches() {
-        state.buildIndex();
+    void followAppliedBatches(boolean standby) {
+        if (!standby) {
+            state.buildIndex();
+        }
         markCommitted(getAppliedThrough(), getAppliedThrough());
     }
 }

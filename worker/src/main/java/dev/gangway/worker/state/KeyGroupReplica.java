@@ -31,8 +31,8 @@ public abstract class KeyGroupReplica {
     /** Drops the effects of everything at or after {@code watermark}; output resumes after {@code position}. */
     abstract void undoState(long watermark, long position);
 
-    /** Brings a replica that writes no rows up to date with what it has applied. */
-    abstract void followAppliedBatches();
+    /** Brings a copy up to date with its batches. A standby leaves its index and counts to a promotion. */
+    abstract void followAppliedBatches(boolean standby);
 
     /** The watermark up to which a changelog batch completes the state. */
     public static long getTimestamp(byte[] batch) {
@@ -49,11 +49,21 @@ public abstract class KeyGroupReplica {
 
     /** Ignores a batch that the state already holds. */
     public void applyBatch(byte[] batch) {
+        addBatch(batch, false);
+    }
+
+    /** Like {@link #applyBatch}, but a standby only stores the entries. */
+    void addBatch(byte[] batch, boolean standby) {
         long timestamp = getTimestamp(batch);
-        if (timestamp > appliedThrough) {
-            getState().applyChangelog(batch, 0, batch.length);
-            appliedThrough = timestamp;
+        if (timestamp <= appliedThrough) {
+            return;
         }
+        if (standby) {
+            getState().storeChangelog(batch, 0, batch.length);
+        } else {
+            getState().applyChangelog(batch, 0, batch.length);
+        }
+        appliedThrough = timestamp;
     }
 
     /** Records that the state holds every entry below {@code watermark}. */

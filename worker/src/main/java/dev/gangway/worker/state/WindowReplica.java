@@ -1,15 +1,10 @@
 package dev.gangway.worker.state;
 
-import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 
 /** The window counts of one key group. */
 public final class WindowReplica extends KeyGroupReplica {
-    private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
-        throw new IllegalStateException("preloaded keyGroup=" + partition + " wrote rows");
-    };
-
     private final JobSpec.Window window;
     private final WindowKeyGroup state;
 
@@ -39,10 +34,13 @@ public final class WindowReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches() {
+    void followAppliedBatches(boolean standby) {
         long watermark = getAppliedThrough();
-        state.skipThrough(watermark);
-        state.emit(watermark, Integer.MAX_VALUE, NO_ROWS);
+        if (standby) {
+            state.followAsStandby(watermark);
+        } else {
+            state.followAsSuccessor(watermark);
+        }
         markCommitted(watermark, watermark);
     }
 }
