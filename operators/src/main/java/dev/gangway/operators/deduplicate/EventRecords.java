@@ -23,17 +23,17 @@ final class EventRecords {
     static void encodeHeader(
             ByteWriter record, DecodedEvent event, int windowCount, long effectiveTime, int partition, long offset) {
         record.clear();
-        record.reserveBytes(ID_OFFSET);
+        record.reserveBytes(ID_OFFSET + Bytes.MAX_VARINT_BYTES + (1 + windowCount) * Key.MAX_WORDS * Long.BYTES);
         byte[] array = record.getArray();
         Bytes.putLong(array, 0, effectiveTime);
         Bytes.putLong(array, INPUT_OFFSET_OFFSET, offset);
         Bytes.putInt(array, PARTITION_OFFSET, partition);
-        record.writeBytes(event.getId().getBytes(), 0, event.getId().getLength());
-        record.writeVarint(effectiveTime - event.getEventTimeMs());
+        int position = event.getId().copyTo(array, ID_OFFSET);
+        position = Bytes.putVarint(array, position, effectiveTime - event.getEventTimeMs());
         for (int windowIndex = 0; windowIndex < windowCount; windowIndex++) {
-            Key key = event.getWindowKey(windowIndex);
-            record.writeBytes(key.getBytes(), 0, key.getLength());
+            position = event.getWindowKey(windowIndex).copyTo(array, position);
         }
+        record.truncate(position);
     }
 
     static long getInputOffset(byte[] array, int record) {

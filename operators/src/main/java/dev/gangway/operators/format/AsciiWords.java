@@ -9,7 +9,7 @@ final class AsciiWords {
 
     /** The number of decimal digits at the start of {@code word}. */
     static int countLeadingDigits(long word) {
-        return Long.numberOfTrailingZeros(~matchRange(word, '0', '9') & HIGH_BITS) >>> 3;
+        return Bits.countTrailingZeroBytes(~matchRange(word, '0', '9') & HIGH_BITS);
     }
 
     /** The value of the first {@code digitCount} characters, 1 to 8, or -1 if one is not a decimal digit. */

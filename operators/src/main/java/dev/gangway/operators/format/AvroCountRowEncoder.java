@@ -21,8 +21,13 @@ final class AvroCountRowEncoder implements CountRowEncoder {
     }
 
     @Override
+    public boolean hasOnlyAvroIntegers() {
+        return keyType == Schema.Type.LONG || keyType == Schema.Type.INT;
+    }
+
+    @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
-        if (keyType == Schema.Type.LONG || keyType == Schema.Type.INT) {
+        if (hasOnlyAvroIntegers()) {
             row.writeZigzag(key.getLong());
         } else {
             writeNonIntegerKey(key, row);

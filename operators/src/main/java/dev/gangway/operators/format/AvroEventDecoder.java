@@ -14,6 +14,7 @@ final class AvroEventDecoder implements EventDecoder {
      *
      * @param usage null if the job does not read the field
      * @param plainLong whether the type is a long, without a union
+     * @param plainUuid whether the type is a fixed of 16 bytes, without a union
      * @param onlyKey the key that receives the value, if that is the field's only use
      */
     private record Step(
@@ -23,6 +24,7 @@ final class AvroEventDecoder implements EventDecoder {
             long timeUnitsPerMs,
             List<Key> enumSymbols,
             boolean plainLong,
+            boolean plainUuid,
             @Nullable Key onlyKey) {}
 
     private final DecodedEvent event;
@@ -52,6 +54,7 @@ final class AvroEventDecoder implements EventDecoder {
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
                 AvroType.createSymbolKeys(valueSchema),
                 field.schema().getType() == Schema.Type.LONG,
+                field.schema().getType() == Schema.Type.FIXED && field.schema().getFixedSize() == KeyText.UUID_BYTES,
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null);
     }
 
@@ -63,12 +66,21 @@ final class AvroEventDecoder implements EventDecoder {
         for (Step step : steps) {
             try {
                 EventField usage = step.usage;
+                Key onlyKey = step.onlyKey;
                 if (step.plainLong) {
-                    long number = input.readZigzag();
+                    long zigzag = input.readVarint();
                     if (usage != null) {
-                        assignInteger(step, usage, number);
+                        if (onlyKey != null) {
+                            onlyKey.setZigzag(zigzag);
+                        } else {
+                            assignInteger(step, usage, Bytes.decodeZigzag(zigzag));
+                        }
                         idReadable |= usage.id();
                     }
+                } else if (step.plainUuid && usage != null && onlyKey != null) {
+                    int start = input.skipBytes(KeyText.UUID_BYTES);
+                    onlyKey.setUuid(Bytes.getLong(value, start), Bytes.getLong(value, start + Long.BYTES));
+                    idReadable |= usage.id();
                 } else if (usage == null) {
                     step.type.skipDatum(input, 0);
                 } else if (readField(step, usage)) {
@@ -112,10 +124,7 @@ final class AvroEventDecoder implements EventDecoder {
     }
 
     private void assignInteger(Step step, EventField usage, long value) {
-        if (step.onlyKey != null) {
-            step.onlyKey.setLong(value);
-            return;
-        }
+
         for (Key key : usage.keys()) {
             key.setLong(value);
         }

@@ -141,7 +141,7 @@ final class AvroType {
     }
 
     private static int skipString(ByteReader input) {
-        int start = input.skipBytes(input.readZigzag());
+        int start = input.skipPrefixedBytes();
         Utf8.validateText(input.getArray(), start, input.getPosition() - start);
         return start;
     }

@@ -53,22 +53,21 @@ public final class ByteReader {
         return Bytes.decodeZigzag(readVarint());
     }
 
-    /** Faster than {@link #readZigzag} if the size is predictable, since the next read need not wait for this one. */
-    public long readShortZigzag() {
+    /** Skips a zigzag length and that many bytes, and returns the offset of the first. Fastest for lengths below 8192. */
+    public int skipPrefixedBytes() {
         int start = position;
         if (limit - start >= 2) {
-            int first = array[start];
-            if (first >= 0) {
-                position = start + 1;
-                return Bytes.decodeZigzag(first);
+            int zigzagLength = array[start++];
+            if (zigzagLength < 0) {
+                zigzagLength = (zigzagLength & 0x7F) | array[start++] << 7;
             }
-            int second = array[start + 1];
-            if (second >= 0) {
-                position = start + 2;
-                return Bytes.decodeZigzag((first & 0x7F) | second << 7);
+            int end = start + (zigzagLength >> 1);
+            if ((zigzagLength & (Integer.MIN_VALUE | 1)) == 0 && end <= limit) {
+                position = end;
+                return start;
             }
         }
-        return readZigzag();
+        return skipBytes(readZigzag());
     }
 
     public long readVarint() {
@@ -77,7 +76,7 @@ public final class ByteReader {
             // Decodes up to 8 bytes without a branch on the length, which is unpredictable for keys.
             long word = Bytes.getLong(array, start);
             long terminators = ~word & CONTINUATION_BITS;
-            int end = start + (Long.numberOfTrailingZeros(terminators) >>> 3) + 1;
+            int end = start + Bits.countTrailingZeroBytes(terminators) + 1;
             if (terminators != 0 && end <= limit) {
                 position = end;
                 long value = word & (terminators ^ (terminators - 1)) & ~CONTINUATION_BITS;

@@ -89,7 +89,11 @@ public final class Bytes {
 
     /** The number of bytes that {@link #putVarint} writes for {@code value}. */
     public static int getVarintSize(long value) {
-        return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        return value >>> 7 == 0 ? 1 : getLongVarintSize(value);
+    }
+
+    private static int getLongVarintSize(long value) {
+        return value >>> 14 == 0 ? 2 : (70 - Long.numberOfLeadingZeros(value)) / 7;
     }
 
     /** Returns the offset after the varint. */
@@ -100,6 +104,26 @@ public final class Bytes {
         }
         array[offset] = (byte) value;
         return offset + 1;
+    }
+
+    /**
+     * Like {@link #putVarint}, but may overwrite {@link #MAX_VARINT_BYTES}. From 2 to 8 bytes it has no branch on the
+     * size, which is unpredictable for keys.
+     */
+    public static int putPaddedVarint(byte[] array, int offset, long value) {
+        if (value >>> 7 == 0) {
+            array[offset] = (byte) value;
+            return offset + 1;
+        }
+        if (value >>> 56 != 0) {
+            return putVarint(array, offset, value);
+        }
+        long word = (value & 0x000000000FFFFFFFL) | ((value & 0x00FFFFFFF0000000L) << 4);
+        word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
+        word = (word & 0x007F007F007F007FL) | ((word & 0x3F803F803F803F80L) << 1);
+        long marks = Bits.markSignificantBytes(word) & AsciiWords.HIGH_BITS;
+        putLong(array, offset, word | marks >>> Byte.SIZE);
+        return offset + Bits.countHighBits(marks);
     }
 
     /** Reads a varint that {@link #putVarint} wrote; its size is {@link #getVarintSize} of the result. */

@@ -13,6 +13,9 @@ public interface CountRowEncoder {
         };
     }
 
+    /** Whether each field of a row, the key included, is an Avro int or long. */
+    boolean hasOnlyAvroIntegers();
+
     /**
      * Appends the row's value to {@code row}.
      *

@@ -27,6 +27,11 @@ final class JsonCountRowEncoder implements CountRowEncoder {
     }
 
     @Override
+    public boolean hasOnlyAvroIntegers() {
+        return false;
+    }
+
+    @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
         row.writeBytes(keyPrefix);
         if (key.isInteger()) {

@@ -166,7 +166,7 @@ final class JsonScanner {
                     (word | (word - ' ' * ONES) | ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES))
                             & HIGH_BITS;
             if (matches != 0) {
-                index += Long.numberOfTrailingZeros(matches) >>> 3;
+                index += Bits.countTrailingZeroBytes(matches);
                 break;
             }
             index += Long.BYTES;

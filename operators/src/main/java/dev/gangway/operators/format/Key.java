@@ -46,8 +46,11 @@ public final class Key {
     }
 
     public Key setLong(long value) {
-        long zigzag = Bytes.encodeZigzag(value);
-        int byteCount = (71 - Long.numberOfLeadingZeros(zigzag)) >>> 3;
+        return setZigzag(Bytes.encodeZigzag(value));
+    }
+
+    Key setZigzag(long zigzag) {
+        int byteCount = Bits.countHighBits(Bits.markSignificantBytes(zigzag));
         // Aligned words, since the CPU forwards a store only to a load that it contains.
         Bytes.putLong(bytes, 0, zigzag << Byte.SIZE | byteCount);
         Bytes.putLong(bytes, Long.BYTES, zigzag >>> (Long.SIZE - Byte.SIZE));
@@ -101,6 +104,16 @@ public final class Key {
             Bytes.putLong(bytes, word * Long.BYTES, words[offset + word]);
         }
         return this;
+    }
+
+    /** Copies the encoding in whole words, so {@code target} needs {@link #MAX_WORDS}. Returns the offset after it. */
+    public int copyTo(byte[] target, int offset) {
+        int index = 0;
+        do {
+            Bytes.putLong(target, offset + index, Bytes.getLong(bytes, index));
+            index += Long.BYTES;
+        } while (index < length);
+        return offset + length;
     }
 
     /** Copies an encoding to little-endian words, padded with zeros, and returns the index after the last word. */
@@ -158,6 +171,13 @@ public final class Key {
                 length > Long.BYTES
                         ? zigzag | (long) bytes[Long.BYTES] << (Long.SIZE - Byte.SIZE)
                         : zigzag & ((1L << (Byte.SIZE * (length - 1))) - 1));
+    }
+
+    /** The value of an integer key that {@link #copyToWords} wrote. */
+    public static long decodeLong(long[] words, int offset) {
+        long first = words[offset];
+        long highByte = (byte) first == Long.BYTES ? words[offset + 1] << (Long.SIZE - Byte.SIZE) : 0;
+        return Bytes.decodeZigzag(first >>> Byte.SIZE | highByte);
     }
 
     public boolean hasSameValue(Key other) {

@@ -21,6 +21,11 @@ public final class RecordBatchWriter {
     private static final int MAX_COUNT_ROW_BYTES = 32 * 1024;
 
     private static final byte NULL_LENGTH = 1;
+    private static final byte NO_HEADERS = 0;
+    /** The attributes, the timestamp delta, the key length and the header count. */
+    private static final int KEYLESS_FIXED_BYTES = 4;
+    /** The largest length whose zigzag varint is one byte. */
+    private static final int MAX_SHORT_LENGTH = 63;
 
     private final ByteWriter batch = new ByteWriter(1024);
     private final LengthPrefix recordLength = new LengthPrefix();
@@ -47,10 +52,56 @@ public final class RecordBatchWriter {
 
     /** Appends a row whose record key is the text form of {@code key}, or null. */
     public void appendRow(@Nullable Key key, byte[] value, int offset, int length) {
+        if (key == null) {
+            appendKeylessRow(value, offset, length);
+            return;
+        }
         beginRecord(key, length);
         batch.writeZigzag(length);
         batch.writeBytes(value, offset, length);
         endRecord();
+    }
+
+    /** Without a key, the record's length is known in advance. */
+    private void appendKeylessRow(byte[] value, int offset, int length) {
+        int position = reserveRecord(length);
+        byte[] array = batch.getArray();
+        int offsetDelta = 2 * recordCount++;
+        int recordBytes =
+                KEYLESS_FIXED_BYTES + Bytes.getVarintSize(offsetDelta) + Bytes.getVarintSize(2L * length) + length;
+        position = putRecordHeader(array, Bytes.putVarint(array, position, 2L * recordBytes), offsetDelta);
+        array[position] = NULL_LENGTH;
+        position = Bytes.putVarint(array, position + 1, 2L * length);
+        Bytes.copyPadded(value, offset, array, position, length);
+        array[position + length] = NO_HEADERS;
+        batch.truncate(position + length + 1);
+    }
+
+    /**
+     * A faster {@link #appendCountRow} for the most frequent rows: Avro with an integer key, whose lengths all take one
+     * byte. Appends nothing and returns false if the row is longer.
+     */
+    public boolean appendShortAvroRow(long key, long windowEnd, long[] counts, int countsOffset, int countsEnd) {
+        int start = reserveRecord(MAX_COUNT_ROW_BYTES);
+        byte[] array = batch.getArray();
+        int keyPrefix = putRecordHeader(array, start + 1, 2 * recordCount);
+        int valuePrefix = Decimals.putDecimal(array, keyPrefix + 1, key);
+        int position = Bytes.putPaddedVarint(array, valuePrefix + 1, Bytes.encodeZigzag(key));
+        position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(windowEnd));
+        for (int index = countsOffset; index < countsEnd; index++) {
+            position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(counts[index]));
+        }
+        if (position - start > MAX_SHORT_LENGTH) {
+            batch.truncate(start);
+            return false;
+        }
+        array[start] = (byte) (2 * (position - start));
+        array[keyPrefix] = (byte) (2 * (valuePrefix - keyPrefix - 1));
+        array[valuePrefix] = (byte) (2 * (position - valuePrefix - 1));
+        array[position] = NO_HEADERS;
+        batch.truncate(position + 1);
+        recordCount++;
+        return true;
     }
 
     /** Appends a count row, which {@code encoder} writes directly into the batch. */
@@ -89,27 +140,33 @@ public final class RecordBatchWriter {
         resetBatch();
     }
 
-    private void beginRecord(@Nullable Key key, int maxValueBytes) {
-        if (batch.getLength() + MAX_RECORD_OVERHEAD_BYTES + maxValueBytes > SPLIT_BYTES) {
+    /** Reserves space for a record, in a new batch if necessary, and returns its offset. The caller truncates the rest. */
+    private int reserveRecord(int maxValueBytes) {
+        int maxBytes = MAX_RECORD_OVERHEAD_BYTES + maxValueBytes;
+        if (batch.getLength() + maxBytes > SPLIT_BYTES) {
             finish();
         }
+        return batch.reserveBytes(maxBytes);
+    }
+
+    /** Writes the attributes and the timestamp delta, which are 0, and the zigzag form of the offset delta. */
+    private static int putRecordHeader(byte[] array, int offset, int offsetDelta) {
+        array[offset] = 0;
+        array[offset + 1] = 0;
+        return Bytes.putVarint(array, offset + 2, offsetDelta);
+    }
+
+    private void beginRecord(Key key, int maxValueBytes) {
+        batch.truncate(reserveRecord(maxValueBytes));
         recordLength.beginContent(batch);
-        // The attributes and the timestamp delta are 0.
-        int offset = batch.reserveBytes(2);
-        batch.getArray()[offset] = 0;
-        batch.getArray()[offset + 1] = 0;
-        batch.writeZigzag(recordCount++);
-        if (key == null) {
-            batch.writeByte(NULL_LENGTH);
-        } else {
-            keyLength.beginContent(batch);
-            key.writeText(batch);
-            keyLength.endContent(batch);
-        }
+        batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
+        keyLength.beginContent(batch);
+        key.writeText(batch);
+        keyLength.endContent(batch);
     }
 
     private void endRecord() {
-        batch.writeByte(0); // header count
+        batch.writeByte(NO_HEADERS);
         recordLength.endContent(batch);
     }
 

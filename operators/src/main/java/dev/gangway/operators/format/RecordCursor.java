@@ -4,6 +4,9 @@ import dev.gangway.protocol.log.RecordBatches;
 
 /** A reusable cursor over the records of a Kafka record batch. Invalid framing throws {@link MalformedDataException}. */
 public final class RecordCursor {
+    /** The zigzag form of -1. */
+    private static final byte NULL_LENGTH = 1;
+
     private final ByteReader records = new ByteReader();
     private final ByteReader record = new ByteReader();
     private int valueOffset;
@@ -25,7 +28,7 @@ public final class RecordCursor {
         record.wrap(records.getArray(), records.getPosition(), records.getRemaining());
         long count = 0;
         for (; record.getRemaining() > 0; count++) {
-            record.skipBytes(record.readShortZigzag());
+            record.skipPrefixedBytes();
         }
         if (count != expectedCount) {
             throw new MalformedDataException("found " + count + " records, but the header declares " + expectedCount);
@@ -38,15 +41,46 @@ public final class RecordCursor {
 
     /** After a failure within a record of valid length, the next call reads the following record. */
     public void readNextRecord() {
-        long length = records.readShortZigzag();
-        int start = records.skipBytes(length);
-        record.wrap(records.getArray(), start, (int) length);
+        int start = records.skipPrefixedBytes();
+        int end = records.getPosition();
+        if (!findValueOfUsualRecord(records.getArray(), start, end)) {
+            findValue(start, end);
+        }
+    }
+
+    /** Handles a valid record without a key, whose fields up to the value's length lie in the 8 bytes after the attributes. */
+    private boolean findValueOfUsualRecord(byte[] array, int start, int end) {
+        if (end - start <= Long.BYTES) {
+            return false;
+        }
+        long word = Bytes.getLong(array, start + 1);
+        long varintEnds = ~word & AsciiWords.HIGH_BITS;
+        // The timestamp delta and the offset delta end at the first two.
+        int deltaBytes = Bits.countTrailingZeroBytes(varintEnds & (varintEnds - 1)) + 1;
+        int lengths = (int) (word >>> (Byte.SIZE * deltaBytes));
+        int zigzagLength = (lengths >>> 8) & 0xFF;
+        int offset = start + 1 + deltaBytes + 2;
+        if (zigzagLength >= 0x80) {
+            // Negative if the length has more than two bytes.
+            zigzagLength = (zigzagLength & 0x7F) | (byte) (lengths >>> 16) << 7;
+            offset++;
+        }
+        valueOffset = offset;
+        valueLength = zigzagLength >> 1;
+        return deltaBytes <= Long.BYTES - 3
+                && (byte) lengths == NULL_LENGTH
+                && (zigzagLength & (Integer.MIN_VALUE | 1)) == 0
+                && valueLength <= end - offset;
+    }
+
+    private void findValue(int start, int end) {
+        record.wrap(records.getArray(), start, end - start);
         record.skipBytes(1); // attributes
-        record.readShortZigzag(); // timestamp delta
-        record.readShortZigzag(); // offset delta
-        long keyLength = record.readShortZigzag();
+        record.readZigzag(); // timestamp delta
+        record.readZigzag(); // offset delta
+        long keyLength = record.readZigzag();
         record.skipBytes(keyLength == -1 ? 0 : keyLength);
-        long valueLengthField = record.readShortZigzag();
+        long valueLengthField = record.readZigzag();
         valueOffset = record.skipBytes(valueLengthField == -1 ? 0 : valueLengthField);
         valueLength = (int) valueLengthField;
     }

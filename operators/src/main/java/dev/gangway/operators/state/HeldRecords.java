@@ -112,6 +112,6 @@ public final class HeldRecords {
     }
 
     private static int getCacheIndex(long startTime) {
-        return (int) (startTime / TimeBucket.WIDTH_MS) & (CACHED_BUCKET_COUNT - 1);
+        return (int) (startTime >> TimeBucket.WIDTH_BITS) & (CACHED_BUCKET_COUNT - 1);
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.state;
 
+import dev.gangway.operators.format.Bits;
 import java.util.Arrays;
 
 /**
@@ -345,8 +346,9 @@ public abstract class SegmentedHashTable {
                 word = word == lastWord ? 0 : word + 1;
                 freeBits = ~usedBits[word];
             }
-            usedBits[word] |= Long.lowestOneBit(freeBits);
-            segment[word * Long.SIZE + Long.numberOfTrailingZeros(freeBits)] = slot;
+            long freeBit = freeBits & -freeBits;
+            usedBits[word] |= freeBit;
+            segment[word * Long.SIZE + Bits.findBitIndex(freeBit)] = slot;
         }
         segment[REMAINING_INSERTS_INDEX] -= toIndex - fromIndex;
     }

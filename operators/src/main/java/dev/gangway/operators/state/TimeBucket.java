@@ -10,7 +10,8 @@ import dev.gangway.operators.format.Bytes;
  * the previous one of its millisecond (int), its length (int) and its bytes.
  */
 final class TimeBucket {
-    static final int WIDTH_MS = Integer.SIZE;
+    static final int WIDTH_BITS = 5;
+    static final int WIDTH_MS = 1 << WIDTH_BITS;
 
     private static final int LIST_HEADS_BYTES = WIDTH_MS * Integer.BYTES;
     private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
@@ -84,9 +85,10 @@ final class TimeBucket {
         heldMask &= ~dueMask;
         prefetchRecords();
         released.reset(array);
-        while (dueMask != 0) {
-            int timeIndex = WIDTH_MS - 1 - Integer.numberOfLeadingZeros(dueMask);
-            dueMask ^= 1 << timeIndex;
+        for (int timeIndex = WIDTH_MS - 1; timeIndex >= 0; timeIndex--) {
+            if ((dueMask & 1 << timeIndex) == 0) {
+                continue;
+            }
             for (int offset = Bytes.getInt(array, timeIndex * Integer.BYTES);
                     offset != 0;
                     offset = Bytes.getInt(array, offset - RECORD_HEADER_BYTES)) {

@@ -12,18 +12,24 @@ final class CountRowWriter {
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
     private @Nullable CountRowEncoder encoder;
+    private boolean avroIntegers;
     private long rowCount;
 
     void start(CountRowEncoder encoder, BatchSink rows, int keyGroup) {
         this.encoder = encoder;
+        avroIntegers = encoder.hasOnlyAvroIntegers();
         rowCount = 0;
         batches.start(rows, keyGroup, 0);
     }
 
     /** The counts run from {@code countsOffset} to {@code keyOffset}, where the key's words start. */
     void writeRow(long[] words, int countsOffset, int keyOffset, long windowEnd) {
-        key.setWords(words, keyOffset);
-        batches.appendCountRow(Objects.requireNonNull(encoder), key, windowEnd, words, countsOffset);
+        if (!avroIntegers
+                || !batches.appendShortAvroRow(
+                        Key.decodeLong(words, keyOffset), windowEnd, words, countsOffset, keyOffset)) {
+            key.setWords(words, keyOffset);
+            batches.appendCountRow(Objects.requireNonNull(encoder), key, windowEnd, words, countsOffset);
+        }
         batches.setTimestampMs(Math.max(0, windowEnd));
         rowCount++;
     }

@@ -3,15 +3,53 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.protocol.job.JobSpec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.RecordBatch;
 import org.junit.jupiter.api.Test;
 
 class RecordBatchWriterTest {
+    @Test
+    void shortAvroRowsEqualThoseOfTheGeneralEncoder() {
+        JobSpec job = SourceJobs.createAvroJob("""
+                {"type": "record", "name": "Event", "fields": [{"name": "card", "type": "long"}]}""");
+        JobSpec.Window window = new JobSpec.Window(
+                1, "card", List.of(1L, 2L, 3L), List.of("a", "b", "c"), 1, JobSpec.Emit.ON_EVENT, "counts");
+        CountRowEncoder encoder = CountRowEncoder.create(job, window);
+        ByteWriter expected = new ByteWriter(0);
+        ByteWriter actual = new ByteWriter(0);
+        RecordBatchWriter general = new RecordBatchWriter();
+        RecordBatchWriter mixed = new RecordBatchWriter();
+        general.start((partition, batch, offset, length) -> expected.writeBytes(batch, offset, length), 0, 0);
+        mixed.start((partition, batch, offset, length) -> actual.writeBytes(batch, offset, length), 0, 0);
+        Random random = new Random(1);
+        int longRowCount = 0;
+
+        for (int index = 0; index < 30_000; index++) {
+            long[] fields =
+                    random.longs(5).map(value -> value >> random.nextInt(64)).toArray();
+            Key key = new Key().setLong(fields[0]);
+            long[] keyWords = new long[Key.MAX_WORDS];
+            Key.copyToWords(key.getBytes(), 0, key.getLength(), keyWords, 0);
+            general.appendCountRow(encoder, key, fields[1], fields, 2);
+            if (!mixed.appendShortAvroRow(Key.decodeLong(keyWords, 0), fields[1], fields, 2, 5)) {
+                mixed.appendCountRow(encoder, key, fields[1], fields, 2);
+                longRowCount++;
+            }
+        }
+        general.finish();
+        mixed.finish();
+
+        assertThat(longRowCount).isBetween(1, 3000);
+        assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
+    }
+
     @Test
     void kafkaClientsReadsSplitBatches() {
         List<RecordBatch> batches = new ArrayList<>();
