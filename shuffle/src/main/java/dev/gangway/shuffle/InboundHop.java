@@ -26,6 +26,10 @@ final class InboundHop {
         return barriers;
     }
 
+    boolean hasSender(int member) {
+        return Arrays.binarySearch(senders, member) >= 0;
+    }
+
     int findSenderPosition(int sender) {
         int position = Arrays.binarySearch(senders, sender);
         if (position < 0) {

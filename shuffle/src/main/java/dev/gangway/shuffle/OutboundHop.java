@@ -1,7 +1,6 @@
 package dev.gangway.shuffle;
 
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,9 +61,7 @@ final class OutboundHop {
     }
 
     void addSection(int destination, ByteBuf frame, int length) {
-        if (destination >= buffersByDestination.length || buffersByDestination[destination] == null) {
-            throw new MalformedFrameException("this member does not relay to destination=" + destination);
-        }
+
         buffersByDestination[destination].addSection(frame, length);
         countBufferedBytes(channelsByDestination[destination], length);
     }
@@ -88,7 +85,11 @@ final class OutboundHop {
 
     /** Whether the frames that wait for credit are within this hop's budget. */
     boolean isWritable() {
-        return queuedBytes < (long) links.getCreditBytes() * channels.length;
+        return queuedBytes <= (long) links.getCreditBytes() * channels.length;
+    }
+
+    IntStream streamPeers() {
+        return Arrays.stream(channels).mapToInt(channel -> channel.peer);
     }
 
     /** The peers that owe credit to a waiting frame. */
@@ -111,8 +112,7 @@ final class OutboundHop {
         if (channel.bufferedBytes >= FRAME_BYTES) {
             sealFrame(channel, FrameHeader.NO_BARRIER, 0);
         } else if (flushTimer == null) {
-            flushTimer =
-                    links.getLoop().schedule(FLUSH_INTERVAL_PER_PEER_NS * (channels.length - 1), this::flushRecords);
+            flushTimer = links.getLoop().schedule(FLUSH_INTERVAL_PER_PEER_NS * channels.length, this::flushRecords);
         }
     }
 

@@ -15,13 +15,13 @@ public record ShuffleConfig(
         long attempt,
         int memberIndex,
         List<Address> addresses,
-        Grid grid,
+        Cells cells,
         int roundCount,
         long baseEpoch,
         long memoryBytes) {
     /** The window of one channel. Half of the memory is in flight and half is queued. */
     int computeCreditBytes() {
-        int channelCount = grid.columnCount() + grid.listColumn(0).length;
-        return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * roundCount * channelCount)));
+
+        return (int) Math.max(2, Math.min(1 << 30, memoryBytes / (2L * roundCount * cells.countMaxChannels())));
     }
 }

@@ -4,7 +4,6 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class ShuffleLinks {
     private final ShuffleTransport transport;
     private final ShuffleConfig config;
-    private final Consumer<ByteBuf> localReceiver;
+
     private final @Nullable Connection[] connections;
     private final int creditBytes;
 
-    ShuffleLinks(ShuffleTransport transport, ShuffleConfig config, Consumer<ByteBuf> localReceiver) {
+    ShuffleLinks(ShuffleTransport transport, ShuffleConfig config) {
         this.transport = transport;
         this.config = config;
-        this.localReceiver = localReceiver;
+
         connections = new Connection[config.addresses().size()];
         creditBytes = config.computeCreditBytes();
     }
@@ -43,16 +42,8 @@ final class ShuffleLinks {
         return FrameHeader.write(frame, type, config.attempt(), config.memberIndex(), round, hop);
     }
 
-    /** A frame for this member itself is received inside the call. */
     void send(int peer, ByteBuf frame) {
-        if (peer == config.memberIndex()) {
-            try {
-                localReceiver.accept(frame);
-            } finally {
-                frame.release();
-            }
-            return;
-        }
+
         Connection connection = connections[peer];
         if (connection == null) {
             connection = transport.getOrConnect(config.addresses().get(peer));

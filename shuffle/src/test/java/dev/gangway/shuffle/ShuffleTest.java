@@ -26,9 +26,9 @@ final class ShuffleTest {
     private final List<Member> members = new ArrayList<>();
 
     @ParameterizedTest
-    @CsvSource({"1,1", "5,5", "6,3", "7,3", "10,4", "23,5"})
-    void deliversEveryRecordOnceAndBeforeItsBarrier(int memberCount, int columnCount) {
-        startMembers(new Grid(memberCount, columnCount));
+    @CsvSource({"1,1", "5,1", "5,5", "6,3", "7,3", "10,4", "23,5"})
+    void deliversEveryRecordOnceAndBeforeItsBarrier(int memberCount, int maxCellSize) {
+        startMembers(memberCount, maxCellSize);
         Random random = new Random(memberCount);
         int[][] expectedCounts = new int[memberCount][4];
         for (int epoch = 1; epoch <= 3; epoch++) {
@@ -53,32 +53,33 @@ final class ShuffleTest {
     }
 
     @Test
-    void pushesRecordsOverBothHopsWhileTheEpochIsOpen() {
-        startMembers(new Grid(4, 2));
+    void pushesRecordsOverAllHopsWhileTheEpochIsOpen() {
+        startMembers(4, 2);
 
-        members.get(0).shuffle.send(0, 3, 255, 4095, new byte[] {1}, 0, 1);
+        members.get(1).shuffle.send(0, 3, 255, 4095, new byte[] {1}, 0, 1);
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members.get(3).countsByEpoch[1]).isEqualTo(1);
         assertThat(members.get(3).watermarks).isEmpty();
     }
 
-    @Test
-    void boundsTheBytesBehindAPausedReceiverAndStillServesOtherChannels() {
-        startMembers(new Grid(4, 2));
+    @ParameterizedTest
+    @CsvSource({"1,0", "2,0", "2,1"})
+    void boundsTheBytesBehindAPausedReceiverAndStillServesOtherChannels(int maxCellSize, int senderIndex) {
+        startMembers(6, maxCellSize);
         simulator.getHost("worker-3").pause();
-        Shuffle sender = members.get(0).shuffle;
+        Shuffle sender = members.get(senderIndex).shuffle;
         byte[] record = new byte[1000];
         int sentCount = 0;
         for (; sender.isWritable(0) && sentCount < 100_000; sentCount++) {
             sender.send(0, 3, 255, 4095, record, 0, record.length);
             simulator.runFor(Duration.ofMillis(1));
         }
-        sender.send(0, 2, 255, 4095, record, 0, record.length);
+        members.get(0).shuffle.send(0, 5, 255, 4095, record, 0, record.length);
         simulator.runFor(SETTLE_TIME);
 
         assertThat(sentCount * record.length).isLessThan(2 * MEMORY_BYTES);
-        assertThat(members.get(2).countsByEpoch[0]).isEqualTo(1);
+        assertThat(members.get(5).countsByEpoch[0]).isEqualTo(1);
 
         simulator.getHost("worker-3").resume();
         simulator.runFor(SETTLE_TIME);
@@ -89,7 +90,7 @@ final class ShuffleTest {
 
     @Test
     void namesTheMemberWhoseBarrierIsMissingAndReportsItsDeath() {
-        startMembers(new Grid(3, 3));
+        startMembers(3, 1);
         members.get(0).shuffle.sendBarrier(0, 1, 0);
         members.get(1).shuffle.sendBarrier(0, 1, 0);
         simulator.runFor(SETTLE_TIME);
@@ -102,8 +103,19 @@ final class ShuffleTest {
     }
 
     @Test
+    void namesAChainOfRelaysThatEndsAtTheMemberWithoutABarrier() {
+        startMembers(4, 2);
+        members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, 1, 0));
+        simulator.runFor(SETTLE_TIME);
+
+        assertThat(members)
+                .extracting(member -> member.shuffle.listAwaitedMembers(1))
+                .containsExactly(new int[] {2}, new int[] {0}, new int[] {3}, new int[0]);
+    }
+
+    @Test
     void closesOnlyTheConnectionThatSendsGarbage() {
-        startMembers(new Grid(2, 2));
+        startMembers(2, 1);
         Network network =
                 simulator.addHost("client").start().createEnvironment().network();
         Random random = new Random(1);
@@ -124,7 +136,7 @@ final class ShuffleTest {
                     .writeByte(FrameHeader.VERSION)
                     .writeByte(FrameHeader.HELLO)
                     .writeInt(i));
-            connection.send(FrameHeader.write(Unpooled.buffer(), FrameHeader.DATA, 1, 1, 0, 0)
+            connection.send(FrameHeader.write(Unpooled.buffer(), FrameHeader.DATA, 1, 1, 0, 1)
                     .writeBytes(garbage));
         }
         simulator.runFor(SETTLE_TIME);
@@ -135,8 +147,8 @@ final class ShuffleTest {
         assertThat(members).allSatisfy(member -> assertThat(member.watermarks).containsExactly(5L));
     }
 
-    private void startMembers(Grid grid) {
-        List<Address> addresses = IntStream.range(0, grid.memberCount())
+    private void startMembers(int memberCount, int maxCellSize) {
+        List<Address> addresses = IntStream.range(0, memberCount)
                 .mapToObj(index -> new Address("worker-" + index, PORT))
                 .toList();
         List<ShuffleTransport> transports = addresses.stream()
@@ -144,9 +156,10 @@ final class ShuffleTest {
                         simulator.addHost(address.host()).start().createEnvironment(), address))
                 .toList();
         transports.forEach(ShuffleTransport::start);
-        for (int index = 0; index < grid.memberCount(); index++) {
+        for (int index = 0; index < memberCount; index++) {
             members.add(new Member(
-                    transports.get(index), new ShuffleConfig(1, index, addresses, grid, 1, 0, MEMORY_BYTES)));
+                    transports.get(index),
+                    new ShuffleConfig(1, index, addresses, Cells.divide(addresses, maxCellSize), 1, 0, MEMORY_BYTES)));
         }
         simulator.runFor(Duration.ofMillis(50));
     }

@@ -8,7 +8,7 @@ import java.util.List;
  * One attempt of a task group. The tasks that share a worker's data loop form one member, and the shuffle connects
  * members. Owner arrays hold indexes into {@code members}.
  *
- * @param members ordered by host, so that a host's members share grid rows
+ * @param members ordered by host, so that a host's members share a shuffle cell
  * @param partitionOwners the reader of each input partition
  * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}
  * @param topologyVersion a topology of at least this version has the job's topics, fence and retention pins

@@ -126,7 +126,7 @@ public final class SimulatedCluster {
     /** Restarts the running workers without the slow key group, if they have one. */
     public void removeSlowKeyGroup() {
         if (experiments.slowKeyGroup() != null) {
-            experiments = new Experiments(experiments.combineCounts(), experiments.gridColumnCount(), null);
+            experiments = new Experiments(experiments.combineCounts(), experiments.maxCellSize(), null);
             restartWorkers();
         }
     }

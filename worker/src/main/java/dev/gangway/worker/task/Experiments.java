@@ -1,6 +1,8 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.shuffle.Grid;
+import dev.gangway.runtime.Address;
+import dev.gangway.shuffle.Cells;
+import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +11,12 @@ import org.jspecify.annotations.Nullable;
  * equal on all workers, change no row, and are for benchmarks only.
  *
  * @param combineCounts {@code gangway.combineCounts=false} sends a hot key's events one by one (journal/hot-keys.md)
- * @param gridColumnCount {@code gangway.gridColumnCount} overrides the routing; 0 lets the engine choose, and a value of
- *     at least the group's size is a mesh (journal/shuffle-routing.md)
+ * @param maxCellSize {@code gangway.maxCellSize} overrides the routing; 0 lets the engine choose, and 1 is
+ *     a mesh (journal/shuffle-routing.md)
  * @param slowKeyGroup {@code gangway.slowKeyGroup=STAGE_ID:KEY_GROUP:WORK_PER_SECOND} (journal/hot-keys.md)
  */
 public record Experiments(
-        boolean combineCounts,
-        int gridColumnCount,
-        @Nullable SlowKeyGroup slowKeyGroup) {
+        boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup) {
     public static final Experiments NONE = new Experiments(true, 0, null);
 
     /** Limits one window key group to {@code workPerSecond} entries or rows. */
@@ -32,13 +32,11 @@ public record Experiments(
         }
         return new Experiments(
                 Boolean.parseBoolean(properties.getProperty("gangway.combineCounts", "true")),
-                Integer.parseInt(properties.getProperty("gangway.gridColumnCount", "0")),
+                Integer.parseInt(properties.getProperty("gangway.maxCellSize", "0")),
                 slowKeyGroup);
     }
 
-    Grid chooseGrid(int memberCount) {
-        return gridColumnCount == 0
-                ? Grid.choose(memberCount)
-                : new Grid(memberCount, Math.min(gridColumnCount, memberCount));
+    Cells chooseCells(List<Address> addresses) {
+        return maxCellSize == 0 ? Cells.choose(addresses) : Cells.divide(addresses, maxCellSize);
     }
 }

@@ -86,7 +86,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
                 deployment.attempt(),
                 memberIndex,
                 addresses,
-                services.experiments().chooseGrid(addresses.size()),
+                services.experiments().chooseCells(addresses),
                 hasSecondRound ? 2 : 1,
                 deployment.base().epoch(),
                 budget.computeShuffleBytes());

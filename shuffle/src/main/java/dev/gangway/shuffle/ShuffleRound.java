@@ -1,0 +1,179 @@
+package dev.gangway.shuffle;
+
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * One member's part in one all-to-all exchange. A record takes up to three hops: to its cell's relay, to the relay of its
+ * destination's cell, and to its destination. It skips each hop that would begin and end at the same member. A barrier
+ * takes all three, and enters a hop when every sender of the previous one has ended the epoch.
+ *
+ * <p>Deadlock freedom: the last hop consumes every frame at once, and a relay withholds a hop's credit only while a later
+ * hop is over budget. Every wait therefore ends at a member that does not wait.
+ */
+final class ShuffleRound {
+    private static final int GATHER_HOP = 0;
+    private static final int EXCHANGE_HOP = 1;
+    private static final int SCATTER_HOP = 2;
+    static final int HOP_COUNT = 3;
+    private static final int NO_HOP = -1;
+
+    private final int round;
+    private final int self;
+    private final Shuffle.Receiver receiver;
+    private final InboundHop[] inbound = new InboundHop[HOP_COUNT];
+    private final OutboundHop[] outbound = new OutboundHop[HOP_COUNT];
+    private final int[] hopsByDestination;
+    private final RecordBuffer deliveryBuffer = new RecordBuffer();
+
+    ShuffleRound(ShuffleLinks links, ShuffleConfig config, int round, Shuffle.Receiver receiver) {
+        this.round = round;
+        this.receiver = receiver;
+        self = config.memberIndex();
+        Cells cells = config.cells();
+        int relay = cells.findRelay(round, self);
+        hopsByDestination = new int[links.getMemberCount()];
+        Arrays.setAll(hopsByDestination, destination -> {
+            if (relay != self) {
+                return GATHER_HOP;
+            }
+            return cells.findRelay(round, destination) == self ? SCATTER_HOP : EXCHANGE_HOP;
+        });
+        hopsByDestination[self] = NO_HOP;
+
+        int[][] sendersByHop = relay == self
+                ? new int[][] {cells.listCellMembers(self), cells.listRelays(round), {self}}
+                : new int[][] {{self}, {}, {relay}};
+        for (int hop = 0; hop < HOP_COUNT; hop++) {
+            inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseEpoch());
+        }
+        outbound[GATHER_HOP] = new OutboundHop(links, round, GATHER_HOP, listDestinations(GATHER_HOP), member -> relay);
+        outbound[EXCHANGE_HOP] = new OutboundHop(
+                links, round, EXCHANGE_HOP, listDestinations(EXCHANGE_HOP), member -> cells.findRelay(round, member));
+        outbound[SCATTER_HOP] =
+                new OutboundHop(links, round, SCATTER_HOP, listDestinations(SCATTER_HOP), member -> member);
+    }
+
+    /** The members to which this one sends, which are also those from which it receives. */
+    IntStream streamPeers() {
+        return Arrays.stream(outbound).flatMapToInt(OutboundHop::streamPeers);
+    }
+
+    void sendRecord(int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
+        if (destination == self) {
+            receiver.onRecord(stageId, keyGroup, record, offset, length);
+        } else {
+            outbound[hopsByDestination[destination]].addRecord(destination, stageId, keyGroup, record, offset, length);
+        }
+    }
+
+    void sendBarrier(long epoch, long watermark) {
+        forwardBarrier(GATHER_HOP, epoch, watermark);
+    }
+
+    boolean isWritable() {
+        return isWritableFrom(GATHER_HOP);
+    }
+
+    /** Whether this member has received the barrier of {@code epoch} from every member. */
+    boolean hasBarrier(long epoch) {
+        return inbound[SCATTER_HOP].getBarriers().listMissingSenders(epoch).length == 0;
+    }
+
+    /** The other members that owe credit, or the barrier of {@code epoch} in the earliest incomplete hop. */
+    int[] listAwaitedMembers(long epoch) {
+        IntStream missingSenders = Arrays.stream(inbound)
+                .map(hop -> hop.getBarriers().listMissingSenders(epoch))
+                .filter(senders -> senders.length > 0)
+                .limit(1)
+                .flatMapToInt(Arrays::stream);
+        return IntStream.concat(missingSenders, Arrays.stream(outbound).flatMapToInt(OutboundHop::streamBlockedPeers))
+                .filter(member -> member != self)
+                .distinct()
+                .toArray();
+    }
+
+    void receiveCredit(int hop, int sender, int byteCount) {
+        outbound[hop].addCredit(sender, byteCount);
+        for (int earlierHop = GATHER_HOP; earlierHop < hop; earlierHop++) {
+            if (isWritableFrom(earlierHop + 1)) {
+                inbound[earlierHop].returnAllCredit();
+            }
+        }
+        receiver.onCredit();
+    }
+
+    /** {@code frame} starts at index 0. */
+    void receiveData(int hop, int sender, ByteBuf frame) {
+        FrameHeader.requireBytes(frame, FrameHeader.SECTIONS_OFFSET);
+        int senderPosition = inbound[hop].findSenderPosition(sender);
+        inbound[hop].countConsumedBytes(senderPosition, frame.readableBytes());
+        frame.readerIndex(FrameHeader.SECTIONS_OFFSET);
+        while (frame.isReadable()) {
+            receiveSection(hop, frame);
+        }
+        long epoch = frame.getLong(FrameHeader.EPOCH_OFFSET);
+        if (epoch != FrameHeader.NO_BARRIER) {
+            receiveBarrier(hop, senderPosition, epoch, frame.getLong(FrameHeader.WATERMARK_OFFSET));
+        }
+        if (isWritableFrom(hop + 1)) {
+            inbound[hop].returnCredit(senderPosition);
+        }
+    }
+
+    void close() {
+        Arrays.stream(outbound).forEach(OutboundHop::close);
+    }
+
+    private void receiveSection(int hop, ByteBuf frame) {
+        FrameHeader.requireBytes(frame, FrameHeader.SECTION_HEADER_BYTES);
+        int destination = frame.readUnsignedShort();
+        int length = frame.readInt();
+        FrameHeader.requireBytes(frame, length);
+        if (destination == self) {
+            deliveryBuffer.addSection(frame, length);
+            deliveryBuffer.drainToReceiver(receiver);
+        } else if (destination < hopsByDestination.length && hopsByDestination[destination] > hop) {
+            outbound[hopsByDestination[destination]].addSection(destination, frame, length);
+        } else {
+            throw new MalformedFrameException(
+                    "this member does not relay hop=" + hop + " to destination=" + destination);
+        }
+    }
+
+    private void forwardBarrier(int hop, long epoch, long watermark) {
+        outbound[hop].sendBarrier(epoch, watermark);
+        if (inbound[hop].hasSender(self)) {
+            receiveBarrier(hop, inbound[hop].findSenderPosition(self), epoch, watermark);
+        }
+    }
+
+    private void receiveBarrier(int hop, int senderPosition, long epoch, long watermark) {
+        BarrierMerger barriers = inbound[hop].getBarriers();
+        if (!barriers.addBarrier(senderPosition, epoch, watermark)) {
+            return;
+        }
+        if (hop == SCATTER_HOP) {
+            receiver.onBarrier(round, epoch, barriers.getWatermark());
+        } else {
+            forwardBarrier(hop + 1, epoch, barriers.getWatermark());
+        }
+    }
+
+    private boolean isWritableFrom(int firstHop) {
+        for (int hop = firstHop; hop < HOP_COUNT; hop++) {
+            if (!outbound[hop].isWritable()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int[] listDestinations(int hop) {
+        return IntStream.range(0, hopsByDestination.length)
+                .filter(destination -> hopsByDestination[destination] == hop)
+                .toArray();
+    }
+}
