@@ -29,10 +29,7 @@ final class NodeMessageValidator {
 
     private static boolean isComplete(NodeMessage message) {
         if (message instanceof NodeMessage.EpochPrepared report) {
-            return matchAll(report.checkpoints(), checkpoint -> checkpoint.state() != null)
-                    && hasNoNull(report.emitPositions())
-                    && report.stepDurationsUs() != null
-                    && report.stepDurationsUs().length == EpochStep.values().length;
+            return report.stepDurationsUs().length == EpochStep.values().length;
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {

@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.protocol.wire.BinaryFormat;
 import dev.gangway.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -11,17 +12,25 @@ import java.util.List;
  */
 public sealed interface PeerMessage {
     /** Above every version of the workers' protocol, which shares the port. */
-    int VERSION = 128;
+    int VERSION = 129;
 
     MessageCodec<PeerMessage> CODEC = new MessageCodec<>(
             VERSION,
             List.of(
+                    new BinaryFormat<>(
+                            Replicate.class,
+                            (out, replicate) ->
+                                    out.writeLong(replicate.commitPosition()).writeLong(replicate.joinPosition()),
+                            in -> new Replicate(in.readLong(), in.readLong())),
+                    new BinaryFormat<>(
+                            Ack.class,
+                            (out, ack) -> out.writeLong(ack.syncedPosition()),
+                            in -> new Ack(in.readLong()))),
+            List.of(
                     Fence.class,
                     Promise.class,
                     Truncate.class,
-                    Replicate.class,
                     KeepAlive.class,
-                    Ack.class,
                     ReadEntries.class,
                     EntryData.class,
                     Ping.class,

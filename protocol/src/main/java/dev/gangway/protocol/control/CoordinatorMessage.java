@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Messages from a coordinator to a worker or log node. All are idempotent. */
 public sealed interface CoordinatorMessage {
     MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
-            1,
+            ControlFormats.VERSION,
+            List.of(ControlFormats.CLOSE_EPOCH),
             List.of(
                     NotLeader.class,
                     Heartbeat.class,
@@ -21,7 +22,6 @@ public sealed interface CoordinatorMessage {
                     Committed.class,
                     Prepare.class,
                     Start.class,
-                    CloseEpoch.class,
                     Abort.class,
                     Preload.class,
                     Reply.class,

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Messages from a worker or log node to the active coordinator. A session begins with a registration. */
 public sealed interface NodeMessage {
     MessageCodec<NodeMessage> CODEC = new MessageCodec<>(
-            1,
+            ControlFormats.VERSION,
+            List.of(ControlFormats.EPOCH_PREPARED),
             List.of(
                     RegisterWorker.class,
                     RegisterLogNode.class,
                     WorkerHeartbeat.class,
                     LogHeartbeat.class,
                     Prepared.class,
-                    EpochPrepared.class,
                     AttemptFailed.class,
                     Preloaded.class,
                     CreateTopic.class,

@@ -6,9 +6,11 @@ import java.util.Objects;
 
 /** Requests from a worker to a shard's leader. Responses may arrive in any order. */
 public sealed interface LogRequest {
-    /** Log nodes share their port with replication, whose frames begin with a version of at least 128. */
-    MessageCodec<LogRequest> CODEC =
-            new MessageCodec<>(1, List.of(Append.class, FetchInput.class, FetchChangelog.class, ResolveOffsets.class));
+
+    MessageCodec<LogRequest> CODEC = new MessageCodec<>(
+            LogFormats.VERSION,
+            List.of(LogFormats.APPEND, LogFormats.FETCH_INPUT, LogFormats.FETCH_CHANGELOG),
+            List.of(ResolveOffsets.class));
 
     long requestId();
 

@@ -5,8 +5,10 @@ import java.util.List;
 
 /** Responses to {@link LogRequest}. A leader answers {@code RETRY} rather than hold a read for more than a second. */
 public sealed interface LogResponse {
-    MessageCodec<LogResponse> CODEC =
-            new MessageCodec<>(1, List.of(Failure.class, Appended.class, Input.class, Changelog.class, Offsets.class));
+    MessageCodec<LogResponse> CODEC = new MessageCodec<>(
+            LogFormats.VERSION,
+            List.of(LogFormats.APPENDED, LogFormats.INPUT, LogFormats.CHANGELOG),
+            List.of(Failure.class, Offsets.class));
 
     long requestId();
 

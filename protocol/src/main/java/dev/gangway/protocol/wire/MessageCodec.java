@@ -9,29 +9,33 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Encodes one family of message records.
  *
- * <p>Layout: version (1 byte), type index (1 byte), body length (4 bytes), the record as CBOR, then an optional raw
- * payload up to the end of the frame. The type index is the position in the constructor's list, so add types at its end.
+ * <p>Layout: version (1 byte), type index (1 byte), the record, then an optional raw payload up to the end of the frame. A
+ * record without a {@link BinaryFormat} is a length (4 bytes) and CBOR. The type index is the position among the binary
+ * formats and then the other types.
  */
 public final class MessageCodec<M> {
-    private static final int HEADER_BYTES = 6;
+    private static final int HEADER_BYTES = 2;
+
+    /** Fits most messages; the buffer grows for the others. */
+    private static final int INITIAL_MESSAGE_BYTES = 256;
+
     private static final ObjectMapper MAPPER = new CBORMapper();
 
     private final int version;
-    private final List<Class<? extends M>> types;
-    private final List<ObjectReader> readers;
-    private final List<ObjectWriter> writers;
+    private final List<BinaryFormat<? extends M>> formats;
 
     /** Builds every serializer now, so that no rare message pays for it later. */
-    public MessageCodec(int version, List<Class<? extends M>> types) {
+    public MessageCodec(
+            int version, List<BinaryFormat<? extends M>> binaryFormats, List<Class<? extends M>> cborTypes) {
         this.version = version;
-        this.types = types;
-        readers = types.stream().map(MAPPER::readerFor).toList();
-        writers = types.stream().map(MAPPER::writerFor).toList();
+        formats = new ArrayList<>(binaryFormats);
+        cborTypes.forEach(type -> formats.add(createCborFormat(type)));
     }
 
     /** Returns a new buffer, to which the caller may append a payload. */
@@ -41,18 +45,16 @@ public final class MessageCodec<M> {
 
     /** Returns a new buffer with capacity for {@code payloadBytes} more bytes. */
     public ByteBuf encode(ByteBufAllocator allocator, M message, int payloadBytes) {
-        int typeIndex = types.indexOf(message.getClass());
-        try {
-            byte[] body = writers.get(typeIndex).writeValueAsBytes(message);
-            return allocator
-                    .buffer(HEADER_BYTES + body.length + payloadBytes)
-                    .writeByte(version)
-                    .writeByte(typeIndex)
-                    .writeInt(body.length)
-                    .writeBytes(body);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        int typeIndex = 0;
+        while (formats.get(typeIndex).type() != message.getClass()) {
+            typeIndex++;
         }
+        ByteBuf frame = allocator
+                .buffer(INITIAL_MESSAGE_BYTES + payloadBytes)
+                .writeByte(version)
+                .writeByte(typeIndex);
+        formats.get(typeIndex).writeValue(frame, message);
+        return frame.ensureWritable(payloadBytes);
     }
 
     /** Reads one message and leaves the reader index of {@code frame} at the payload. */
@@ -62,25 +64,46 @@ public final class MessageCodec<M> {
         }
         int frameVersion = frame.readUnsignedByte();
         int typeIndex = frame.readUnsignedByte();
-        int bodyLength = frame.readInt();
         if (frameVersion != version) {
             throw new MalformedFrameException("message version=" + frameVersion + " is not the supported " + version);
         }
-        if (typeIndex >= types.size() || bodyLength < 0 || bodyLength > frame.readableBytes()) {
-            throw new MalformedFrameException(
-                    "invalid message typeIndex=" + typeIndex + " or bodyLength=" + bodyLength);
+        if (typeIndex >= formats.size()) {
+            throw new MalformedFrameException("unknown message typeIndex=" + typeIndex);
         }
-        byte[] body = new byte[bodyLength];
-        frame.readBytes(body);
+        BinaryFormat<? extends M> format = formats.get(typeIndex);
         try {
-            M message = readers.get(typeIndex).readValue(body);
+            return format.reader().apply(frame);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException | UncheckedIOException e) {
+            throw new MalformedFrameException("undecodable " + format.type().getSimpleName(), e);
+        }
+    }
+
+    private static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
+        ObjectWriter writer = MAPPER.writerFor(type);
+        ObjectReader reader = MAPPER.readerFor(type);
+        return new BinaryFormat<>(
+                type,
+                (buffer, message) -> BinaryFormat.writeBytes(buffer, writeCbor(writer, message)),
+                buffer -> type.cast(readCbor(reader, BinaryFormat.readBytes(buffer))));
+    }
+
+    private static byte[] writeCbor(ObjectWriter writer, Object message) {
+        try {
+            return writer.writeValueAsBytes(message);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Object readCbor(ObjectReader reader, byte[] body) {
+        try {
+            Object message = reader.readValue(body);
             if (message == null) {
-                throw new MalformedFrameException("message of typeIndex=" + typeIndex + " is null");
+                throw new MalformedFrameException("the message is null");
             }
             return message;
         } catch (IOException e) {
-            throw new MalformedFrameException(
-                    "undecodable " + types.get(typeIndex).getSimpleName(), e);
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -1,0 +1,58 @@
+package dev.gangway.protocol.control;
+
+import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
+import static dev.gangway.protocol.wire.BinaryFormat.readInts;
+import static dev.gangway.protocol.wire.BinaryFormat.writeBytes;
+import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
+
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
+import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
+import dev.gangway.protocol.wire.BinaryFormat;
+
+/** The formats of the messages that every worker exchanges in every epoch. A change needs a new {@link #VERSION}. */
+final class ControlFormats {
+    static final int VERSION = 2;
+
+    private static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
+            SourceCheckpoint.class,
+            (out, checkpoint) ->
+                    writeBytes(out.writeInt(checkpoint.partition()).writeLong(checkpoint.offset()), checkpoint.state()),
+            in -> new SourceCheckpoint(in.readInt(), in.readLong(), readBytes(in)));
+
+    private static final BinaryFormat<EmitPosition> EMIT_POSITION = new BinaryFormat<>(
+            EmitPosition.class,
+            (out, position) -> out.writeInt(position.stageId())
+                    .writeInt(position.keyGroup())
+                    .writeLong(position.emittedThrough()),
+            in -> new EmitPosition(in.readInt(), in.readInt(), in.readLong()));
+
+    static final BinaryFormat<CloseEpoch> CLOSE_EPOCH = new BinaryFormat<>(
+            CloseEpoch.class,
+            (out, close) ->
+                    out.writeLong(close.attempt()).writeLong(close.epoch()).writeLong(close.committedEpoch()),
+            in -> new CloseEpoch(in.readLong(), in.readLong(), in.readLong()));
+
+    static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(
+            EpochPrepared.class,
+            (out, report) -> {
+                out.writeLong(report.attempt())
+                        .writeInt(report.memberIndex())
+                        .writeLong(report.epoch())
+                        .writeLong(report.watermark());
+                CHECKPOINT.writeList(out, report.checkpoints());
+                EMIT_POSITION.writeList(out, report.emitPositions());
+                writeInts(out, report.stepDurationsUs());
+            },
+            in -> new EpochPrepared(
+                    in.readLong(),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    CHECKPOINT.readList(in),
+                    EMIT_POSITION.readList(in),
+                    readInts(in)));
+
+    private ControlFormats() {}
+}

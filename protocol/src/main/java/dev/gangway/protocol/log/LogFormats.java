@@ -1,0 +1,117 @@
+package dev.gangway.protocol.log;
+
+import static dev.gangway.protocol.wire.BinaryFormat.readInts;
+import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
+
+import dev.gangway.protocol.log.LogRequest.Append;
+import dev.gangway.protocol.log.LogRequest.FetchChangelog;
+import dev.gangway.protocol.log.LogRequest.FetchInput;
+import dev.gangway.protocol.log.LogRequest.InputPosition;
+import dev.gangway.protocol.log.LogResponse.Appended;
+import dev.gangway.protocol.log.LogResponse.Changelog;
+import dev.gangway.protocol.log.LogResponse.Input;
+import dev.gangway.protocol.log.LogResponse.InputPartition;
+import dev.gangway.protocol.wire.BinaryFormat;
+
+/** The formats of the frequent requests and responses. A change needs a new {@link #VERSION}. */
+final class LogFormats {
+    /** Log nodes share their port with replication, whose frames begin with a version of at least 128. */
+    static final int VERSION = 2;
+
+    private static final BinaryFormat<InputPosition> INPUT_POSITION = new BinaryFormat<>(
+            InputPosition.class,
+            (out, position) -> out.writeInt(position.partition())
+                    .writeLong(position.offset())
+                    .writeLong(position.clockMs())
+                    .writeInt(position.maxBytes()),
+            in -> new InputPosition(in.readInt(), in.readLong(), in.readLong(), in.readInt()));
+
+    @SuppressWarnings("EnumOrdinal") // The wire form of a kind is its position.
+    private static final BinaryFormat<LogEvent> EVENT = new BinaryFormat<>(
+            LogEvent.class,
+            (out, event) -> out.writeByte(event.kind().ordinal())
+                    .writeLong(event.timeMs())
+                    .writeLong(event.sinceMs())
+                    .writeLong(event.producerId()),
+            in -> new LogEvent(LogEvent.Kind.values()[in.readByte()], in.readLong(), in.readLong(), in.readLong()));
+
+    private static final BinaryFormat<InputPartition> INPUT_PARTITION = new BinaryFormat<>(
+            InputPartition.class,
+            (out, input) -> {
+                out.writeInt(input.partition())
+                        .writeInt(input.byteCount())
+                        .writeLong(input.clockMs())
+                        .writeLong(input.endOffset());
+                EVENT.writeList(out, input.events());
+            },
+            in -> new InputPartition(in.readInt(), in.readInt(), in.readLong(), in.readLong(), EVENT.readList(in)));
+
+    static final BinaryFormat<Append> APPEND = new BinaryFormat<>(
+            Append.class,
+            (out, append) -> {
+                out.writeLong(append.requestId())
+                        .writeInt(append.shardId())
+                        .writeLong(append.attempt())
+                        .writeLong(append.epoch())
+                        .writeInt(append.memberIndex())
+                        .writeLong(append.sequence());
+                writeInts(out, append.topicIds());
+                writeInts(out, append.partitions());
+            },
+            in -> new Append(
+                    in.readLong(),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readInt(),
+                    in.readLong(),
+                    readInts(in),
+                    readInts(in)));
+
+    static final BinaryFormat<FetchInput> FETCH_INPUT = new BinaryFormat<>(
+            FetchInput.class,
+            (out, fetch) -> {
+                out.writeLong(fetch.requestId())
+                        .writeInt(fetch.shardId())
+                        .writeInt(fetch.topicId())
+                        .writeLong(fetch.topologyVersion());
+                INPUT_POSITION.writeList(out, fetch.positions());
+            },
+            in -> new FetchInput(
+                    in.readLong(), in.readInt(), in.readInt(), in.readLong(), INPUT_POSITION.readList(in)));
+
+    static final BinaryFormat<FetchChangelog> FETCH_CHANGELOG = new BinaryFormat<>(
+            FetchChangelog.class,
+            (out, fetch) -> out.writeLong(fetch.requestId())
+                    .writeInt(fetch.shardId())
+                    .writeInt(fetch.topicId())
+                    .writeInt(fetch.partition())
+                    .writeLong(fetch.attempt())
+                    .writeLong(fetch.epoch())
+                    .writeLong(fetch.afterTimestampMs())
+                    .writeInt(fetch.maxBytes()),
+            in -> new FetchChangelog(
+                    in.readLong(),
+                    in.readInt(),
+                    in.readInt(),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readInt()));
+
+    static final BinaryFormat<Appended> APPENDED = new BinaryFormat<>(
+            Appended.class, (out, appended) -> out.writeLong(appended.requestId()), in -> new Appended(in.readLong()));
+
+    static final BinaryFormat<Input> INPUT = new BinaryFormat<>(
+            Input.class,
+            (out, input) -> INPUT_PARTITION.writeList(out.writeLong(input.requestId()), input.partitions()),
+            in -> new Input(in.readLong(), INPUT_PARTITION.readList(in)));
+
+    static final BinaryFormat<Changelog> CHANGELOG = new BinaryFormat<>(
+            Changelog.class,
+            (out, changelog) -> out.writeLong(changelog.requestId()).writeBoolean(changelog.complete()),
+            in -> new Changelog(in.readLong(), in.readBoolean()));
+
+    private LogFormats() {}
+}

@@ -1,0 +1,74 @@
+package dev.gangway.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class MessageCodecTest {
+    private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(false);
+
+    /** Every field of a message has a different value, so that two swapped fields are detected. */
+    static Stream<Arguments> listMessages() {
+        LogEvent event = new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, 6, 7, 8);
+        return Stream.of(
+                arguments(LogRequest.CODEC, new LogRequest.Append(1, 2, 3, 4, 5, 6, new int[] {7}, new int[] {8})),
+                arguments(
+                        LogRequest.CODEC,
+                        new LogRequest.FetchInput(1, 2, 3, 4, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
+                arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, 6, Long.MIN_VALUE, 8)),
+                arguments(LogResponse.CODEC, new LogResponse.Appended(1)),
+                arguments(
+                        LogResponse.CODEC,
+                        new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
+                arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
+                arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
+                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.CloseEpoch(1, 2, 3)),
+                arguments(
+                        NodeMessage.CODEC,
+                        new NodeMessage.EpochPrepared(
+                                1,
+                                2,
+                                3,
+                                4,
+                                List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
+                                List.of(new EmitPosition(8, 9, 10)),
+                                new int[] {11, 12})));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMessages")
+    <M> void decodesTheMessageAndStopsAtItsPayload(MessageCodec<M> codec, M message) {
+        ByteBuf frame = codec.encode(ALLOCATOR, message, 3).writeMedium(42);
+
+        assertThat(codec.decode(frame)).usingRecursiveComparison().isEqualTo(message);
+        assertThat(frame.readableBytes()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMessages")
+    <M> void refusesEveryTruncatedFrame(MessageCodec<M> codec, M message) {
+        ByteBuf frame = codec.encode(ALLOCATOR, message);
+
+        for (int length = 0; length < frame.readableBytes(); length++) {
+            ByteBuf prefix = frame.slice(0, length);
+            assertThatThrownBy(() -> codec.decode(prefix)).isInstanceOf(MalformedFrameException.class);
+        }
+    }
+}
