@@ -1,5 +1,6 @@
 package dev.gangway.coordinator;
 
+import dev.gangway.coordinator.membership.NodeRedirector;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.admin.DispatchingAdminService;
@@ -34,15 +35,18 @@ public final class Coordinator {
     private final MetadataLog log;
     private final MetadataStateMachine stateMachine;
     private final AdminService adminService;
-    private @Nullable LeaderTerm leader;
+    private final NodeRedirector redirector;
+private @Nullable LeaderTerm leader;
     private long nextTransferNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
         this.config = config;
         this.environment = environment;
         this.log = log;
-        stateMachine = new MetadataStateMachine(
+        redirector = new NodeRedirector(environment.loop(), this::findLeaderAddress);
+stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
+stateMachine.setLeaderChangeListener(redirector::handleLeaderChange);
         adminService = new DispatchingAdminService(environment.loop(), this::getLeaderService);
     }
 
@@ -62,11 +66,11 @@ public final class Coordinator {
         return adminService;
     }
 
-    private void register(NodeConnection connection, NodeMessage registration) {
+    private void register(NodeConnection connection, NodeMessage.Registration registration) {
         if (leader != null) {
             leader.getMembership().register(connection, registration);
         } else {
-            connection.redirect(findLeaderAddress());
+            redirector.redirectNode(connection, registration);
         }
     }
 
@@ -117,8 +121,7 @@ public final class Coordinator {
         return config.nodeId().equals(leaderId) ? null : leaderId;
     }
 
-    private @Nullable Address findLeaderAddress() {
-        String leaderId = findOtherLeaderId();
+    private @Nullable Address findLeaderAddress() { String leaderId = leader != null ? config.nodeId() : findOtherLeaderId();
         return leaderId == null ? null : config.addresses().get(leaderId);
     }
 

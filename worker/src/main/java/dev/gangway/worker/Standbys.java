@@ -82,8 +82,9 @@ final class Standbys implements CopyFollower.Policy {
         return true;
     }
 
-    @Override
-    public void onPassEnd() {}
+    @Override public boolean isAwaited() { return false; }
+
+@Override public void onPassEnd() {}
 
     void close() {
         follower.close();

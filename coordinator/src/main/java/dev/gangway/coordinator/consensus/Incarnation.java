@@ -64,9 +64,10 @@ final class Incarnation implements AutoCloseable {
         if (config.credentials() != null) {
             GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(config));
         }
-        GrpcConfigKeys.Server.setServicesCustomizer(
+        // An append only queues its entries, so a hand-over to another thread would cost more than the handler.
+GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, types) -> builder.intercept(new RecipientFilter(peerId, () -> division != null))
+                (builder, types) -> builder.directExecutor().intercept(new RecipientFilter(peerId, () -> division != null))
                         .addService(RecoveryRpc.createService(
                                 nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
                                 requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));

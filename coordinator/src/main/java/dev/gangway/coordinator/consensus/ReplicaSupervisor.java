@@ -33,7 +33,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final AtomicBoolean forced = new AtomicBoolean();
     private long forcedNs;
     private @Nullable Running running;
-    private long restartNs;
+    private ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
+private long restartNs;
     private volatile @Nullable String recoveryStatus = "starting";
     private volatile List<String> healthyReplicas = List.of();
 
@@ -49,8 +50,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         running = new Running(first, new RecoveryPolicy(config), new VoterMaintenance(first, monitor));
         var unused = thread.scheduleWithFixedDelay(
                 () -> {
-                    monitor.pollPeers();
-                    advance();
+                    monitor.pollPeersIfDue(role); advance();
                 },
                 0,
                 POLL_INTERVAL_MS,
@@ -86,6 +86,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             forced.set(false);
         }
         ReplicaStatus self = incarnation.getStatus();
+role = self.role();
         RecoveryPolicy.Decision decision =
                 current.policy().decide(self, incarnation.getVoters(), monitor.getObservations(), System.nanoTime());
         if (decision instanceof RecoveryPolicy.Decision.Retire retire) {

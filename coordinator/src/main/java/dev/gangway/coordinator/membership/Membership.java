@@ -164,7 +164,7 @@ public final class Membership {
         }
     }
 
-    public void register(NodeConnection connection, NodeMessage registration) {
+    public void register(NodeConnection connection, NodeMessage.Registration registration) {
         long nowMs = clock.getTimeMs();
         Session session = registration instanceof NodeMessage.RegisterWorker worker
                 ? new WorkerSession(connection, worker, nowMs)

@@ -28,14 +28,14 @@ public final class NodeConnection implements Connection.Listener {
 
     private final Environment environment;
     private final Connection connection;
-    private final BiConsumer<NodeConnection, NodeMessage> registrar;
+    private final BiConsumer<NodeConnection, NodeMessage.Registration> registrar;
     private final EventLoop.Timer registrationTimer;
     private @Nullable Handler handler;
     private boolean ended;
 
     /** {@code registrar} gets the first message, and must accept, redirect or close the connection. */
     public NodeConnection(
-            Environment environment, Connection connection, BiConsumer<NodeConnection, NodeMessage> registrar) {
+            Environment environment, Connection connection, BiConsumer<NodeConnection, NodeMessage.Registration> registrar) {
         this.environment = environment;
         this.connection = connection;
         this.registrar = registrar;
@@ -54,7 +54,7 @@ public final class NodeConnection implements Connection.Listener {
         NodeMessageValidator.validateMessage(message, handler == null);
         if (handler == null) {
             registrationTimer.cancel();
-            registrar.accept(this, message);
+            registrar.accept(this, (NodeMessage.Registration) message);
         } else {
             handler.onMessage(message);
         }
@@ -78,12 +78,13 @@ public final class NodeConnection implements Connection.Listener {
     }
 
     /** Ignores all further messages. The delay limits the rate at which a refused node tries again. */
-    void closeLater() {
-        ended = true;
+    void closeLater() { ignoreMessages();
         environment.loop().schedule(CLOSE_DELAY_NS, connection::close);
     }
 
-    void accept(Handler newHandler) {
+    void ignoreMessages() { ended = true; }
+
+void accept(Handler newHandler) {
         handler = newHandler;
     }
 

@@ -17,9 +17,7 @@ final class NodeMessageValidator {
     private NodeMessageValidator() {}
 
     static void validateMessage(NodeMessage message, boolean first) {
-        boolean registration =
-                message instanceof NodeMessage.RegisterWorker || message instanceof NodeMessage.RegisterLogNode;
-        if (registration != first) {
+        if ((message instanceof NodeMessage.Registration) != first) {
             throw new MalformedFrameException("a session has exactly one registration, as its first message");
         }
         if (!isComplete(message)) {

@@ -22,6 +22,7 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     private Metadata metadata = new Metadata();
     private @Nullable ActiveTerm active;
     private @Nullable String leaderId;
+private Runnable leaderChangeListener = () -> {};
 
     private record ActiveTerm(MetadataStore store, Term term) {}
 
@@ -31,7 +32,10 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
         this.termFactory = termFactory;
     }
 
-    public @Nullable String getLeaderId() {
+    /** {@code listener} runs after a term has begun or ended, or another replica leads. */
+public void setLeaderChangeListener(Runnable listener) { leaderChangeListener = listener; }
+
+public @Nullable String getLeaderId() {
         return leaderId;
     }
 
@@ -75,7 +79,7 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
         }
         if (leading) {
             MetadataStore store = new MetadataStore(log, random, metadata);
-            active = new ActiveTerm(store, termFactory.apply(store));
-        }
+            active = new ActiveTerm(store, termFactory.apply(store)); }
+leaderChangeListener.run();
     }
 }

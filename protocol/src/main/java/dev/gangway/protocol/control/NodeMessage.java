@@ -32,8 +32,11 @@ public sealed interface NodeMessage {
                     Restored.class,
                     ProbeReply.class));
 
-    /**
-     * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
+    /** The first message of a session. */
+sealed interface Registration extends NodeMessage { String nodeId(); }
+
+/**
+ * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop
@@ -46,8 +49,7 @@ public sealed interface NodeMessage {
             int slotCount,
             List<Address> loopAddresses,
             long memoryLimitBytes,
-            List<Long> attempts)
-            implements NodeMessage {}
+            List<Long> attempts) implements Registration {}
 
     /**
      * Opens a log node's session.
@@ -60,8 +62,7 @@ public sealed interface NodeMessage {
             String host,
             Address address,
             Address kafkaAddress,
-            @Nullable String clusterId)
-            implements NodeMessage {}
+            @Nullable String clusterId) implements Registration {}
 
     /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 public final class ChangelogFetcher {
     private static final int FETCH_BYTES = 1 << 20;
 
-    /** Running tasks wait while a response is applied to a copy on their loop. */
-    private static final int SHARED_LOOP_FETCH_BYTES = 128 << 10;
+    /** The responses of running tasks wait behind a copy's on their loop's connection. */
+private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
 
     private final EventLoop loop;
     private final LogClient log;
@@ -58,12 +58,8 @@ public final class ChangelogFetcher {
         restoreAfter(replica, replica.getAppliedThrough(), callback);
     }
 
-    /** Reads the next of the committed batches that a copy lacks. */
-    void fetchCopyBatches(KeyGroupReplica replica, boolean sharesLoop, Consumer<Batches> callback) {
-        requestBatches(
-                replica.getId(),
-                deployment.base().epoch(),
-                replica.getAppliedThrough(),
+    /** Reads the next committed batches for a copy. */
+    void fetchCopyBatches(KeyGroupId id, long afterTimestamp, boolean sharesLoop, Consumer<Batches> callback) { requestBatches(id, deployment.base().epoch(), afterTimestamp,
                 Watermarks.MAX,
                 sharesLoop ? SHARED_LOOP_FETCH_BYTES : FETCH_BYTES,
                 callback);

@@ -1,28 +1,35 @@
 package dev.gangway.worker.state;
 
-import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.Deployment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads one
- * key group at a time. On a loop with tasks it asks for small responses and pauses after each, so that they keep their latency.
+ * key group at a time, and the log reads each response while the previous one is applied. On a loop with tasks it applies
+ * small slices and pauses after each, so that they keep their latency.
  */
 public final class CopyFollower {
     /** Bounds what a copy lacks when it takes over. */
     private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Loading takes at most a third of the time of a loop with tasks. */
-    private static final int PAUSE_FACTOR = 2;
+    /** About half a millisecond of work. */
+    private static final int SLICE_BYTES = 64 << 10;
 
     private final EventLoop loop;
     private final ReplicaStore store;
     private final ChangelogFetcher changelog;
     private final List<KeyGroupId> ids;
     private final Policy policy;
+
+    /** The response that is being applied, and at most one more. */
+    private final ArrayDeque<ChangelogFetcher.Batches> responses = new ArrayDeque<>();
+
     private EventLoop.@Nullable Timer timer;
     private int nextIndex;
 
@@ -37,6 +44,9 @@ public final class CopyFollower {
 
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
+
+        /** Whether a move waits for the current pass, which then has no delay between key groups. */
+        boolean isAwaited();
 
         /** Runs when each key group has reached the end of its changelog or was skipped. */
         void onPassEnd();
@@ -58,7 +68,7 @@ public final class CopyFollower {
 
     /** Requires at least one key group. */
     public void start() {
-        timer = loop.schedule(PASS_INTERVAL_NS / ids.size(), this::fetchBatches);
+        timer = loop.schedule(policy.isAwaited() ? 0 : PASS_INTERVAL_NS / ids.size(), this::followKeyGroup);
     }
 
     public void close() {
@@ -68,30 +78,66 @@ public final class CopyFollower {
         }
     }
 
-    private void fetchBatches() {
+    private void followKeyGroup() {
         KeyGroupReplica replica = policy.openCopy(ids.get(nextIndex));
         if (replica == null) {
             moveToNextKeyGroup();
+        } else {
+            fetchBatches(replica, replica.getAppliedThrough());
+        }
+    }
+
+    private void fetchBatches(KeyGroupReplica replica, long afterTimestamp) {
+        changelog.fetchCopyBatches(replica.getId(), afterTimestamp, policy.sharesLoop(), response -> {
+            responses.add(response);
+            if (responses.size() == 1) {
+                beginResponse(replica);
+            }
+        });
+    }
+
+    private void beginResponse(KeyGroupReplica replica) {
+        ChangelogFetcher.Batches response = responses.element();
+        boolean continues =
+                response.result() == ChangelogFetcher.Result.PARTIAL && replica.equals(policy.openCopy(replica.getId()));
+        if (continues) {
+            fetchBatches(replica, response.getLastTimestamp());
+        }
+        // The request is flushed before this timer runs.
+        timer = loop.schedule(0, () -> applySlice(replica, response.batches().iterator(), continues));
+    }
+
+    /** A copy takes at most half of the time of a loop with tasks. */
+    private void applySlice(KeyGroupReplica replica, Iterator<byte[]> batches, boolean continues) {
+        if (!batches.hasNext()) {
+            endResponse(replica, continues);
             return;
         }
-        changelog.fetchCopyBatches(replica, policy.sharesLoop(), batches -> {
-            long startNs = loop.getNanoTime();
-            batches.batches().forEach(batch -> replica.addBatch(batch, policy.isStandby()));
-            ChangelogFetcher.Result result = batches.result();
-            // The first batch may begin below the start position, so a copy must not advance before it.
-            if (!batches.batches().isEmpty()) {
-                replica.followAppliedBatches(policy.isStandby());
-            }
-            if (result == ChangelogFetcher.Result.PARTIAL) {
-                long workNs = loop.getNanoTime() - startNs;
-                timer = loop.schedule(policy.sharesLoop() ? PAUSE_FACTOR * workNs : 0, this::fetchBatches);
-                return;
-            }
-            if (result == ChangelogFetcher.Result.DELETED) {
-                store.dropCopy(replica.getId());
-            }
+        long startNs = loop.getNanoTime();
+        for (int byteCount = 0; batches.hasNext() && byteCount < SLICE_BYTES; ) {
+            byte[] batch = batches.next();
+            replica.addBatch(batch, policy.isStandby());
+            byteCount += batch.length;
+        }
+        // The first batch may begin below the start position, so a copy must not advance before it.
+        replica.followAppliedBatches(policy.isStandby());
+        if (batches.hasNext() || continues) {
+            long pauseNs = policy.sharesLoop() ? loop.getNanoTime() - startNs : 0;
+            timer = loop.schedule(pauseNs, () -> applySlice(replica, batches, continues));
+        } else {
+            endResponse(replica, false);
+        }
+    }
+
+    private void endResponse(KeyGroupReplica replica, boolean continues) {
+        if (responses.remove().result() == ChangelogFetcher.Result.DELETED) {
+            store.dropCopy(replica.getId());
+        }
+        if (!continues) {
             moveToNextKeyGroup();
-        });
+        } else if (!responses.isEmpty()) {
+            beginResponse(replica);
+        }
     }
 
     private void moveToNextKeyGroup() {
