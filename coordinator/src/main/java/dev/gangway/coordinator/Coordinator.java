@@ -1,11 +1,11 @@
 package dev.gangway.coordinator;
 
-import dev.gangway.coordinator.membership.NodeRedirector;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.admin.DispatchingAdminService;
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.membership.NodeConnection;
+import dev.gangway.coordinator.membership.NodeRedirector;
 import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.admin.AdminError;
@@ -36,7 +36,7 @@ public final class Coordinator {
     private final MetadataStateMachine stateMachine;
     private final AdminService adminService;
     private final NodeRedirector redirector;
-private @Nullable LeaderTerm leader;
+    private @Nullable LeaderTerm leader;
     private long nextTransferNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
@@ -44,9 +44,9 @@ private @Nullable LeaderTerm leader;
         this.environment = environment;
         this.log = log;
         redirector = new NodeRedirector(environment.loop(), this::findLeaderAddress);
-stateMachine = new MetadataStateMachine(
+        stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
-stateMachine.setLeaderChangeListener(redirector::handleLeaderChange);
+        stateMachine.setLeaderChangeListener(redirector::handleLeaderChange);
         adminService = new DispatchingAdminService(environment.loop(), this::getLeaderService);
     }
 
@@ -121,7 +121,8 @@ stateMachine.setLeaderChangeListener(redirector::handleLeaderChange);
         return config.nodeId().equals(leaderId) ? null : leaderId;
     }
 
-    private @Nullable Address findLeaderAddress() { String leaderId = leader != null ? config.nodeId() : findOtherLeaderId();
+    private @Nullable Address findLeaderAddress() {
+        String leaderId = leader != null ? config.nodeId() : findOtherLeaderId();
         return leaderId == null ? null : config.addresses().get(leaderId);
     }
 

@@ -51,9 +51,13 @@ final class Preload implements CopyFollower.Policy {
         return sharesLoop;
     }
 
-    @Override public boolean isAwaited() { return passCount < REQUIRED_PASS_COUNT; }
+    @Override
+    public boolean isAwaited() {
+        return passCount < REQUIRED_PASS_COUNT;
+    }
 
-@Override public void onPassEnd() {
+    @Override
+    public void onPassEnd() {
         if (++passCount == REQUIRED_PASS_COUNT) {
             completionListener.run();
         }

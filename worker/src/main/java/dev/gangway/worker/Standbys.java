@@ -82,9 +82,13 @@ final class Standbys implements CopyFollower.Policy {
         return true;
     }
 
-    @Override public boolean isAwaited() { return false; }
+    @Override
+    public boolean isAwaited() {
+        return false;
+    }
 
-@Override public void onPassEnd() {}
+    @Override
+    public void onPassEnd() {}
 
     void close() {
         follower.close();

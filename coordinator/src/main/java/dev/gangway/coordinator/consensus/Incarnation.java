@@ -65,9 +65,10 @@ final class Incarnation implements AutoCloseable {
             GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(config));
         }
         // An append only queues its entries, so a hand-over to another thread would cost more than the handler.
-GrpcConfigKeys.Server.setServicesCustomizer(
+        GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (builder, types) -> builder.directExecutor().intercept(new RecipientFilter(peerId, () -> division != null))
+                (builder, types) -> builder.directExecutor()
+                        .intercept(new RecipientFilter(peerId, () -> division != null))
                         .addService(RecoveryRpc.createService(
                                 nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
                                 requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));

@@ -1,22 +1,22 @@
 package dev.gangway.coordinator.consensus;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.stream.Stream;
-import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerStatusPoller implements AutoCloseable {
     private static final long STATUS_TIMEOUT_MS = 1500;
     private static final long SNAPSHOT_TIMEOUT_MS = 5000;
-private static final long STEADY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long STEADY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Map<String, ManagedChannel> channels = new TreeMap<>();
     private final Map<String, PeerObservation> observations = new TreeMap<>();
@@ -37,30 +37,46 @@ private static final long STEADY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNano
     private final Executor supervisorThread;
     private final Runnable onObservation;
     private long resetNs = System.nanoTime();
-private long lastPollNs = resetNs;
+    private long lastPollNs = resetNs;
 
     PeerStatusPoller(ConsensusConfig config, Executor supervisorThread, Runnable onObservation) {
         this.supervisorThread = supervisorThread;
         this.onObservation = onObservation;
         config.replicas().forEach((nodeId, address) -> {
             if (!nodeId.equals(config.nodeId())) {
-                channels.put(nodeId, createChannel(address, RatisSettings.createTlsConfig(config))); } });
-channels.values().forEach(channel -> watchConnection(channel, channel.getState(false))); }
+                channels.put(nodeId, createChannel(address, RatisSettings.createTlsConfig(config)));
+            }
+        });
+        channels.values().forEach(channel -> watchConnection(channel, channel.getState(false)));
+    }
 
-/** Polls as soon as a connection closes, which is how the end of the leader's process is noticed. */
-private void watchConnection(ManagedChannel channel, ConnectivityState state) {
-if (state != ConnectivityState.SHUTDOWN) {
-channel.notifyWhenStateChanged(state, () -> {
-if (state == ConnectivityState.READY) { supervisorThread.execute(this::pollPeers); }
-watchConnection(channel, channel.getState(false));
-}); } }
+    /** Polls as soon as a connection closes, which is how the end of the leader's process is noticed. */
+    private void watchConnection(ManagedChannel channel, ConnectivityState state) {
+        if (state != ConnectivityState.SHUTDOWN) {
+            channel.notifyWhenStateChanged(state, () -> {
+                if (state == ConnectivityState.READY) {
+                    supervisorThread.execute(this::pollPeers);
+                }
+                watchConnection(channel, channel.getState(false));
+            });
+        }
+    }
 
-/** Polls rarely while every replica is a voter and one of them leads. */
-void pollPeersIfDue(ReplicaStatus.Role ownRole) {
-List<ReplicaStatus.Role> roles = Stream.concat(Stream.of(ownRole), observations.values().stream().filter(peer -> peer.link() == PeerObservation.Link.RESPONDING).map(peer -> peer.status().role())).toList();
-boolean steady = roles.size() > channels.size() && Collections.frequency(roles, ReplicaStatus.Role.LEADER) == 1 && !roles.contains(ReplicaStatus.Role.RECOVERING);
-if (!steady || System.nanoTime() - lastPollNs >= STEADY_POLL_INTERVAL_NS) { pollPeers(); }
-}
+    /** Polls rarely while every replica is a voter and one of them leads. */
+    void pollPeersIfDue(ReplicaStatus.Role ownRole) {
+        List<ReplicaStatus.Role> roles = Stream.concat(
+                        Stream.of(ownRole),
+                        observations.values().stream()
+                                .filter(peer -> peer.link() == PeerObservation.Link.RESPONDING)
+                                .map(peer -> peer.status().role()))
+                .toList();
+        boolean steady = roles.size() > channels.size()
+                && Collections.frequency(roles, ReplicaStatus.Role.LEADER) == 1
+                && !roles.contains(ReplicaStatus.Role.RECOVERING);
+        if (!steady || System.nanoTime() - lastPollNs >= STEADY_POLL_INTERVAL_NS) {
+            pollPeers();
+        }
+    }
 
     private static ManagedChannel createChannel(Address address, @Nullable GrpcTlsConfig tlsConfig) {
         NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address);
@@ -76,7 +92,7 @@ if (!steady || System.nanoTime() - lastPollNs >= STEADY_POLL_INTERVAL_NS) { poll
 
     /** Sends a request to each replica that has none outstanding. */
     void pollPeers() {
-lastPollNs = System.nanoTime();
+        lastPollNs = System.nanoTime();
         channels.forEach((nodeId, channel) -> {
             if (pendingNodeIds.add(nodeId)) {
                 requestStatus(nodeId, channel);

@@ -34,7 +34,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private long forcedNs;
     private @Nullable Running running;
     private ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
-private long restartNs;
+    private long restartNs;
     private volatile @Nullable String recoveryStatus = "starting";
     private volatile List<String> healthyReplicas = List.of();
 
@@ -50,7 +50,8 @@ private long restartNs;
         running = new Running(first, new RecoveryPolicy(config), new VoterMaintenance(first, monitor));
         var unused = thread.scheduleWithFixedDelay(
                 () -> {
-                    monitor.pollPeersIfDue(role); advance();
+                    monitor.pollPeersIfDue(role);
+                    advance();
                 },
                 0,
                 POLL_INTERVAL_MS,
@@ -86,7 +87,7 @@ private long restartNs;
             forced.set(false);
         }
         ReplicaStatus self = incarnation.getStatus();
-role = self.role();
+        role = self.role();
         RecoveryPolicy.Decision decision =
                 current.policy().decide(self, incarnation.getVoters(), monitor.getObservations(), System.nanoTime());
         if (decision instanceof RecoveryPolicy.Decision.Retire retire) {

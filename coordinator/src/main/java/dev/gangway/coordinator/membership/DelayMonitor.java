@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * which shows even while it has no work. Work leaves a slow node, and does not return to one that lags.
  */
 public final class DelayMonitor {
-    private static final long LOG_PROBE_INTERVAL_MS = 100;
-    private static final long WORKER_PROBE_INTERVAL_MS = 200;
+    /** The intervals do not divide the 100 ms period of a CPU quota, so the probes meet all of its phases. */
+    private static final long LOG_PROBE_INTERVAL_MS = 77;
+
+    private static final long WORKER_PROBE_INTERVAL_MS = 223;
 
     private static final int MIN_PEER_COUNT = 2;
     private static final double LAG_FACTOR = 1.5;

@@ -35,7 +35,9 @@ public final class NodeConnection implements Connection.Listener {
 
     /** {@code registrar} gets the first message, and must accept, redirect or close the connection. */
     public NodeConnection(
-            Environment environment, Connection connection, BiConsumer<NodeConnection, NodeMessage.Registration> registrar) {
+            Environment environment,
+            Connection connection,
+            BiConsumer<NodeConnection, NodeMessage.Registration> registrar) {
         this.environment = environment;
         this.connection = connection;
         this.registrar = registrar;
@@ -78,13 +80,16 @@ public final class NodeConnection implements Connection.Listener {
     }
 
     /** Ignores all further messages. The delay limits the rate at which a refused node tries again. */
-    void closeLater() { ignoreMessages();
+    void closeLater() {
+        ignoreMessages();
         environment.loop().schedule(CLOSE_DELAY_NS, connection::close);
     }
 
-    void ignoreMessages() { ended = true; }
+    void ignoreMessages() {
+        ended = true;
+    }
 
-void accept(Handler newHandler) {
+    void accept(Handler newHandler) {
         handler = newHandler;
     }
 

@@ -43,7 +43,8 @@ public final class NodeRedirector {
         if (redirectedNodeIds.isEmpty()) {
             loop.schedule(RETURN_PERIOD_NS, redirectedNodeIds::clear);
         }
-        boolean returned = redirectedNodeIds.size() < MAX_TRACKED_NODE_COUNT && !redirectedNodeIds.add(registration.nodeId());
+        boolean returned =
+                redirectedNodeIds.size() < MAX_TRACKED_NODE_COUNT && !redirectedNodeIds.add(registration.nodeId());
         if (!returned && delayTimer == null) {
             connection.redirect(leaderAddress.get());
             return;

@@ -22,7 +22,7 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     private Metadata metadata = new Metadata();
     private @Nullable ActiveTerm active;
     private @Nullable String leaderId;
-private Runnable leaderChangeListener = () -> {};
+    private Runnable leaderChangeListener = () -> {};
 
     private record ActiveTerm(MetadataStore store, Term term) {}
 
@@ -33,9 +33,11 @@ private Runnable leaderChangeListener = () -> {};
     }
 
     /** {@code listener} runs after a term has begun or ended, or another replica leads. */
-public void setLeaderChangeListener(Runnable listener) { leaderChangeListener = listener; }
+    public void setLeaderChangeListener(Runnable listener) {
+        leaderChangeListener = listener;
+    }
 
-public @Nullable String getLeaderId() {
+    public @Nullable String getLeaderId() {
         return leaderId;
     }
 
@@ -79,7 +81,8 @@ public @Nullable String getLeaderId() {
         }
         if (leading) {
             MetadataStore store = new MetadataStore(log, random, metadata);
-            active = new ActiveTerm(store, termFactory.apply(store)); }
-leaderChangeListener.run();
+            active = new ActiveTerm(store, termFactory.apply(store));
+        }
+        leaderChangeListener.run();
     }
 }

@@ -118,12 +118,12 @@ public final class CoordinatorClient implements CoordinatorSession {
             connection = null;
         }
         if (leaderAddress != null) {
-// A follower delays its answer to a node that returns, which limits the rate of a cycle of redirections.
-address = leaderAddress;
-loop.execute(this::connect);
-return;
-}
-address = coordinators.get((coordinators.indexOf(address) + 1) % coordinators.size());
+            // A follower delays its answer to a node that returns, which limits the rate of a cycle of redirections.
+            address = leaderAddress;
+            loop.execute(this::connect);
+            return;
+        }
+        address = coordinators.get((coordinators.indexOf(address) + 1) % coordinators.size());
         failedConnectionCount = Math.min(failedConnectionCount + 1, FAST_RECONNECT_COUNT);
         loop.schedule(TimeUnit.MILLISECONDS.toNanos(chooseReconnectDelayMs()), this::connect);
     }

@@ -33,10 +33,12 @@ public sealed interface NodeMessage {
                     ProbeReply.class));
 
     /** The first message of a session. */
-sealed interface Registration extends NodeMessage { String nodeId(); }
+    sealed interface Registration extends NodeMessage {
+        String nodeId();
+    }
 
-/**
- * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
+    /**
+     * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop
@@ -49,7 +51,8 @@ sealed interface Registration extends NodeMessage { String nodeId(); }
             int slotCount,
             List<Address> loopAddresses,
             long memoryLimitBytes,
-            List<Long> attempts) implements Registration {}
+            List<Long> attempts)
+            implements Registration {}
 
     /**
      * Opens a log node's session.
@@ -62,7 +65,8 @@ sealed interface Registration extends NodeMessage { String nodeId(); }
             String host,
             Address address,
             Address kafkaAddress,
-            @Nullable String clusterId) implements Registration {}
+            @Nullable String clusterId)
+            implements Registration {}
 
     /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}

@@ -18,7 +18,7 @@ public final class ChangelogFetcher {
     private static final int FETCH_BYTES = 1 << 20;
 
     /** The responses of running tasks wait behind a copy's on their loop's connection. */
-private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
+    private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
 
     private final EventLoop loop;
     private final LogClient log;
@@ -59,7 +59,11 @@ private static final int SHARED_LOOP_FETCH_BYTES = 256 << 10;
     }
 
     /** Reads the next committed batches for a copy. */
-    void fetchCopyBatches(KeyGroupId id, long afterTimestamp, boolean sharesLoop, Consumer<Batches> callback) { requestBatches(id, deployment.base().epoch(), afterTimestamp,
+    void fetchCopyBatches(KeyGroupId id, long afterTimestamp, boolean sharesLoop, Consumer<Batches> callback) {
+        requestBatches(
+                id,
+                deployment.base().epoch(),
+                afterTimestamp,
                 Watermarks.MAX,
                 sharesLoop ? SHARED_LOOP_FETCH_BYTES : FETCH_BYTES,
                 callback);

@@ -1,6 +1,6 @@
 package dev.gangway.worker.state;
 
-import dev.gangway.protocol.control.Deployment;
+import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import java.util.ArrayDeque;
@@ -98,8 +98,8 @@ public final class CopyFollower {
 
     private void beginResponse(KeyGroupReplica replica) {
         ChangelogFetcher.Batches response = responses.element();
-        boolean continues =
-                response.result() == ChangelogFetcher.Result.PARTIAL && replica.equals(policy.openCopy(replica.getId()));
+        boolean continues = response.result() == ChangelogFetcher.Result.PARTIAL
+                && replica.equals(policy.openCopy(replica.getId()));
         if (continues) {
             fetchBatches(replica, response.getLastTimestamp());
         }
