@@ -135,7 +135,7 @@ public final class BenchmarkMember {
                 appendChangelog(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, batch, offset, length);
         for (DeduplicateKeyGroup group : deduplicateGroups) {
             operator.advance(group, watermark, rows, changelog, lateReports);
-            group.release(watermark - 2 * epochMs);
+            group.release(watermark - 2L * epochMs);
         }
         operator.flush();
     }
@@ -153,7 +153,7 @@ public final class BenchmarkMember {
             }
         }
         for (WindowKeyGroup group : groups) {
-            group.release(watermark - 2 * epochMs);
+            group.release(watermark - 2L * epochMs);
         }
     }
 
