@@ -1,5 +1,6 @@
 package dev.gangway.worker;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -29,6 +30,7 @@ final class DataLoop {
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
     private @Nullable WarmUpRun warmUpRun;
     private boolean hasRunTasks;
+    private boolean memoryCheckScheduled;
 
     /** {@code reports} receives the messages for the coordinator. */
     DataLoop(WorkerConfig config, int loopIndex, Environment environment, Consumer<NodeMessage.AttemptReport> reports) {
@@ -40,7 +42,8 @@ final class DataLoop {
                 new ShuffleTransport(environment, config.loopAddresses().get(loopIndex)),
                 new LogClient(environment),
                 config.experiments(),
-                config.memoryLimitBytes() / config.loopAddresses().size());
+                MemoryAccount.createRoot(
+                        config.memoryLimitBytes() / config.loopAddresses().size()));
     }
 
     /** May be called from any thread. */
@@ -50,7 +53,7 @@ final class DataLoop {
 
     void start() {
         services.transport().start();
-        services.log().setDataListener(this::enforceMemoryLimit);
+        services.memory().setThresholdListener(computeStandbyLimitBytes(), this::scheduleMemoryCheck);
     }
 
     void updateTopology(LogTopology topology) {
@@ -71,10 +74,8 @@ final class DataLoop {
         getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
     }
 
-    /** Also checks the memory limit, since state grows from shuffled records on a loop that fetches nothing. */
     void closeEpoch(long jobId, CoordinatorMessage.CloseEpoch close) {
         runOnMember(jobId, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
-        enforceMemoryLimit();
     }
 
     void runOnMember(long jobId, Consumer<GroupMember> action) {
@@ -91,6 +92,7 @@ final class DataLoop {
             host.close();
             if (!keepState) {
                 hostsByJobId.remove(jobId);
+                host.dropState();
             }
         }
     }
@@ -127,7 +129,6 @@ final class DataLoop {
     /** Does the periodic checks, and returns the progress of each running member. */
     List<NodeMessage.MemberProgress> checkMembers(boolean withMetrics) {
         services.log().replaceSilentConnections();
-        enforceMemoryLimit();
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         for (JobHost host : hostsByJobId.values()) {
             GroupMember member = host.getMember();
@@ -139,27 +140,32 @@ final class DataLoop {
     }
 
     private JobHost getOrCreateHost(long jobId) {
-        return hostsByJobId.computeIfAbsent(
-                jobId, key -> new JobHost(services, config.standbyCopies(), this::sumMemoryBytes));
+        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, config.standbyCopies()));
+    }
+
+    /** An operator is in the middle of an update, so the check follows as a task. */
+    private void scheduleMemoryCheck() {
+        if (!memoryCheckScheduled) {
+            memoryCheckScheduled = true;
+            services.loop().execute(this::enforceMemoryLimit);
+        }
     }
 
     /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
-        if (!exceedsStandbyShare()) {
-            return;
-        }
+        memoryCheckScheduled = false;
         for (JobHost host : hostsByJobId.values()) {
             boolean hasCopy = true;
             while (hasCopy && exceedsStandbyShare()) {
                 hasCopy = host.dropStandbyCopy();
             }
         }
-        if (sumMemoryBytes() <= services.memoryLimitBytes()) {
+        if (services.memory().getUsedBytes() <= services.memoryLimitBytes()) {
             return;
         }
         hostsByJobId.values().forEach(JobHost::dropCopies);
-        long usedBytes = sumMemoryBytes();
-        if (usedBytes > services.memoryLimitBytes()) {
+        long usedBytes = services.memory().getUsedBytes();
+        if (usedBytes > services.memoryLimitBytes() && !hostsByJobId.isEmpty()) {
             long jobId = Collections.max(
                             hostsByJobId.entrySet(),
                             Comparator.comparingLong(entry -> entry.getValue().getMemoryBytes()))
@@ -175,10 +181,10 @@ final class DataLoop {
     }
 
     private boolean exceedsStandbyShare() {
-        return (double) sumMemoryBytes() > Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes();
+        return services.memory().getUsedBytes() > computeStandbyLimitBytes();
     }
 
-    private long sumMemoryBytes() {
-        return hostsByJobId.values().stream().mapToLong(JobHost::getMemoryBytes).sum();
+    private long computeStandbyLimitBytes() {
+        return (long) (Standbys.MAX_MEMORY_SHARE * (double) services.memoryLimitBytes());
     }
 }

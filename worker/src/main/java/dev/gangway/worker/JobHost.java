@@ -11,26 +11,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Everything of one job on one data loop: its state, its current member, its standbys and its preload. */
 final class JobHost {
     private final LoopServices services;
     private final boolean keepsStandbyCopies;
-    private final LongSupplier loopMemoryBytes;
-    private final ReplicaStore state = new ReplicaStore();
+
+    private final ReplicaStore state;
     private @Nullable GroupMember member;
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
     private List<KeyGroupId> standbyIds = List.of();
     private List<KeyGroupId> preloadedIds = List.of();
 
-    /** {@code loopMemoryBytes} is the memory of all jobs on the loop. */
-    JobHost(LoopServices services, boolean keepsStandbyCopies, LongSupplier loopMemoryBytes) {
+    JobHost(LoopServices services, boolean keepsStandbyCopies) {
         this.services = services;
         this.keepsStandbyCopies = keepsStandbyCopies;
-        this.loopMemoryBytes = loopMemoryBytes;
+        state = new ReplicaStore(services.memory());
     }
 
     @Nullable
@@ -99,8 +97,13 @@ final class JobHost {
         state.releaseReplicas();
     }
 
+    /** Frees the state, after {@link #close}. */
+    void dropState() {
+        state.close();
+    }
+
     long getMemoryBytes() {
-        return state.getMemoryBytes() + (member == null ? 0 : member.getMemoryBytes());
+        return state.getMemoryBytes() + (member == null ? 0 : member.getMemory().getUsedBytes());
     }
 
     /** Cancels the read of a copy that may have been dropped. A preloaded copy is left to the preload. */
@@ -109,7 +112,7 @@ final class JobHost {
         List<KeyGroupId> ids =
                 standbyIds.stream().filter(id -> !preloadedIds.contains(id)).toList();
         if (member != null && !ids.isEmpty()) {
-            standbys = new Standbys(services, state, member, ids, loopMemoryBytes);
+            standbys = new Standbys(services, state, member, ids);
         }
     }
 

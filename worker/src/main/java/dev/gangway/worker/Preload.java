@@ -42,8 +42,8 @@ final class Preload implements CopyFollower.Policy {
     }
 
     @Override
-    public boolean isStandby() {
-        return false;
+    public long getMaxStoredBytes(KeyGroupId id) {
+        return 0;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.worker.state.CopyFollower;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
@@ -10,7 +11,6 @@ import dev.gangway.worker.task.LoopServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,26 +27,29 @@ final class Standbys implements CopyFollower.Policy {
     /** New copies wait until the group has caught up after its restart. */
     private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /**
+     * What a member indexes or counts for one stage in about 300 ms after the failure of one owner. Copies that stay below
+     * it only store their entries; see journal/standby-state.md.
+     */
+    private static final long MAX_PROMOTED_ID_BYTES = 96 << 20;
+
+    private static final long MAX_PROMOTED_WINDOW_BYTES = 4 << 20;
+
+    private final List<KeyGroupId> ids;
     private final LoopServices services;
     private final ReplicaStore store;
     private final GroupMember member;
 
-    private final LongSupplier usedBytes;
     private final long startNs;
     private final CopyFollower follower;
 
-    /** {@code ids} is not empty. {@code usedBytes} is the memory of all jobs on the loop. */
-    Standbys(
-            LoopServices services,
-            ReplicaStore store,
-            GroupMember member,
-            List<KeyGroupId> ids,
-            LongSupplier usedBytes) {
+    /** {@code ids} is not empty. */
+    Standbys(LoopServices services, ReplicaStore store, GroupMember member, List<KeyGroupId> ids) {
         this.services = services;
+        this.ids = ids;
         this.store = store;
         this.member = member;
 
-        this.usedBytes = usedBytes;
         startNs = services.loop().getNanoTime();
         follower = new CopyFollower(services.loop(), services.log(), store, member.getDeployment(), ids, this);
         follower.start();
@@ -73,8 +76,20 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
-    public boolean isStandby() {
-        return true;
+    public long getMaxStoredBytes(KeyGroupId id) {
+        long stageBytes =
+                id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID ? MAX_PROMOTED_ID_BYTES : MAX_PROMOTED_WINDOW_BYTES;
+        return stageBytes / countPromotedTogether(id);
+    }
+
+    /** The number of the stage's key groups that this member takes over if the owner of {@code id} fails. */
+    private int countPromotedTogether(KeyGroupId id) {
+        int[] owners = member.getDeployment().findStage(id.stageId()).keyGroupOwners();
+        int count = 0;
+        for (KeyGroupId other : ids) {
+            count += other.stageId() == id.stageId() && owners[other.keyGroup()] == owners[id.keyGroup()] ? 1 : 0;
+        }
+        return count;
     }
 
     @Override
@@ -96,7 +111,7 @@ final class Standbys implements CopyFollower.Policy {
 
     private boolean canAddCopy(KeyGroupId id) {
         return services.loop().getNanoTime() - startNs >= LOAD_DELAY_NS
-                && (double) (usedBytes.getAsLong() + store.estimateReplicaBytes(id.stageId()))
+                && (double) (services.memory().getUsedBytes() + store.estimateReplicaBytes(id.stageId()))
                         <= ADMISSION_MEMORY_SHARE * (double) services.memoryLimitBytes();
     }
 }

@@ -30,7 +30,7 @@ final class WarmUpRun {
     private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
 
     private final LoopServices services;
-    private final ReplicaStore state = new ReplicaStore();
+    private final ReplicaStore state;
     private final GroupMember member;
     private final long baseEpoch;
     private final List<Runnable> completionListeners = new ArrayList<>();
@@ -40,6 +40,7 @@ final class WarmUpRun {
     /** Starts the run. {@code running} has committed an epoch, and has no member on this loop. */
     WarmUpRun(LoopServices services, Deployment running, Deployment.Member self) {
         this.services = services;
+        state = new ReplicaStore(services.memory());
         Deployment deployment = buildPrivateDeployment(running, self);
         baseEpoch = deployment.base().epoch();
         List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, 0, Set.of());
@@ -60,6 +61,7 @@ final class WarmUpRun {
             timeoutTimer.cancel();
             LOG.info("Warmed up on recordCount={}", member.readMetrics(0).onTimeCount());
             member.close();
+            state.close();
             completionListeners.forEach(Runnable::run);
         }
     }
@@ -80,7 +82,7 @@ final class WarmUpRun {
         MemberMetrics metrics = member.readMetrics(0);
         return epoch - baseEpoch < MAX_EPOCH_COUNT
                 && metrics.onTimeCount() < MAX_RECORD_COUNT
-                && state.getMemoryBytes() + member.getMemoryBytes() < services.memoryLimitBytes() / 8;
+                && state.getMemoryBytes() + member.getMemory().getUsedBytes() < services.memoryLimitBytes() / 8;
     }
 
     private static Deployment buildPrivateDeployment(Deployment running, Deployment.Member self) {

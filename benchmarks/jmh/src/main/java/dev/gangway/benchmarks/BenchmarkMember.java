@@ -7,6 +7,7 @@ import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowInput;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
@@ -25,6 +26,7 @@ public final class BenchmarkMember {
     private static final int EVICTING_BYTES = 4 << 20;
     private static final int CACHE_LINE_WORDS = 8;
 
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     private final Workload workload;
     private final JobSpec job;
     private final int epochMs;
@@ -35,7 +37,7 @@ public final class BenchmarkMember {
     private final PartitionReader reader;
     private final DeduplicateKeyGroup[] deduplicateGroups;
     private final List<DeduplicateOperator> deduplicateOperators;
-    private final ExceptionKeyGroup lateReports = new ExceptionKeyGroup(0);
+    private final ExceptionKeyGroup lateReports = new ExceptionKeyGroup(0, memory);
     private final WindowInput[][] windowInputs;
     private final WindowKeyGroup[][] windowGroups;
 
@@ -59,15 +61,15 @@ public final class BenchmarkMember {
                 .map(unused -> new DeduplicateOperator(job, this::routeRecord, true))
                 .toList();
         deduplicateGroups = IntStream.range(0, deduplicateOperators.size() * job.maxParallelism())
-                .mapToObj(keyGroup -> new DeduplicateKeyGroup(job, keyGroup))
+                .mapToObj(keyGroup -> new DeduplicateKeyGroup(job, keyGroup, memory))
                 .toArray(DeduplicateKeyGroup[]::new);
         windowInputs = new WindowInput[job.windows().size()][job.maxParallelism()];
         windowGroups = new WindowKeyGroup[job.windows().size()][job.maxParallelism()];
         for (JobSpec.Window window : job.windows()) {
-            Arrays.setAll(windowInputs[window.stageId() - 1], keyGroup -> new WindowInput(window, keyGroup));
+            Arrays.setAll(windowInputs[window.stageId() - 1], keyGroup -> new WindowInput(window, keyGroup, memory));
             Arrays.setAll(
                     windowGroups[window.stageId() - 1],
-                    keyGroup -> new WindowKeyGroup(job, window, keyGroup, Watermarks.MIN));
+                    keyGroup -> new WindowKeyGroup(job, window, keyGroup, Watermarks.MIN, memory));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.gangway.benchmarks;
 import dev.gangway.benchmarks.Workload.Option;
 import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
 import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -17,6 +18,7 @@ final class ChangelogCopies {
 
     private record Copy(KeyGroupState state, List<byte[]> newBatches) {}
 
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     private final Workload workload;
     private final boolean standby;
     /** Indexed by stage id and key group; empty without either option. */
@@ -35,8 +37,8 @@ final class ChangelogCopies {
         for (int stageId = 0; stageId < stageCount; stageId++) {
             for (int keyGroup = 0; keyGroup < job.maxParallelism(); keyGroup++) {
                 KeyGroupState state = stageId == JobSpec.DEDUPLICATE_STAGE_ID
-                        ? new DeduplicateKeyGroup(job, keyGroup)
-                        : new WindowKeyGroup(job, job.windows().get(stageId - 1), keyGroup, Watermarks.MIN);
+                        ? new DeduplicateKeyGroup(job, keyGroup, memory)
+                        : new WindowKeyGroup(job, job.windows().get(stageId - 1), keyGroup, Watermarks.MIN, memory);
                 copies[stageId][keyGroup] = new Copy(state, new ArrayList<>());
             }
         }

@@ -2,6 +2,7 @@ package dev.gangway.benchmarks;
 
 import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
 import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -19,7 +20,7 @@ public final class ChangelogReplay {
         JobSpec job = workload.createJob();
         CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
         CpuTimer.measureSection("deduplicate", () -> {
-            DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, 0);
+            DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, 0, MemoryAccount.createUnlimited());
             for (byte[] batch : listBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, group.getHistoryMs())) {
                 group.applyChangelog(batch, 0, batch.length);
             }
@@ -34,11 +35,11 @@ public final class ChangelogReplay {
     public static void promoteStandbys(Workload workload, BenchmarkMember member) {
         JobSpec job = workload.createJob();
         CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
-        DeduplicateKeyGroup ids = new DeduplicateKeyGroup(job, 0);
+        DeduplicateKeyGroup ids = new DeduplicateKeyGroup(job, 0, MemoryAccount.createUnlimited());
         storeBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, ids);
         CpuTimer.measureSection("deduplicate", ids::buildIndex);
         for (JobSpec.Window window : job.windows()) {
-            WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN);
+            WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN, MemoryAccount.createUnlimited());
             storeBatches(member, window.stageId(), group);
             CpuTimer.measureSection(window.keyField(), () -> group.followAsSuccessor(member.getWatermark()));
         }
@@ -51,7 +52,7 @@ public final class ChangelogReplay {
     }
 
     private static void restoreWindow(JobSpec job, JobSpec.Window window, BenchmarkMember member) {
-        WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN);
+        WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN, MemoryAccount.createUnlimited());
         group.skipThrough(member.getWatermark());
         int fetchedBytes = 0;
         for (byte[] batch : listBatches(member, window.stageId(), group.getHistoryMs())) {

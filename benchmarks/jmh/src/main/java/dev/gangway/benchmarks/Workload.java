@@ -84,7 +84,10 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
     /** The memory of all key groups of a stage, for each event of its history. */
     double computeBytesPerEvent(KeyGroupState[] groups) {
         double eventCount = (double) groups[0].getHistoryMs() * eventsPerMs;
-        return Stream.of(groups).mapToLong(KeyGroupState::getMemoryBytes).sum() / eventCount;
+        return Stream.of(groups)
+                        .mapToLong(group -> group.getMemory().getUsedBytes())
+                        .sum()
+                / eventCount;
     }
 
     JobSpec createJob() {

@@ -34,8 +34,8 @@ public final class NodeAssembly {
     /** The remainder of a worker's heap is for the young generation, buffers and garbage. */
     private static final double STATE_HEAP_SHARE = 0.7;
 
-    /** The libraries, the young generation and the buffer pools need this much, however small the heap is. */
-    private static final long MIN_HEAP_RESERVE_BYTES = 72 << 20;
+    /** The libraries, the young generation and the buffers of one batch need this much, however small the heap is. */
+    private static final long MIN_HEAP_RESERVE_BYTES = 48 << 20;
 
     private static final int MAX_LOG_IO_THREADS = 4;
 

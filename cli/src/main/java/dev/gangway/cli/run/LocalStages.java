@@ -6,6 +6,7 @@ import dev.gangway.operators.deduplicate.DeduplicateOperator;
 import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.source.EventSink;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowInput;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
@@ -19,19 +20,20 @@ final class LocalStages implements RecordRouter {
     private static final int KEY_GROUP = 0;
     private static final int MAX_EMIT_WORK = 1 << 16;
 
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     private final JobSpec job;
     private final EventRouter eventRouter;
     private final @Nullable DeduplicateKeyGroup deduplicateGroup;
     private final List<WindowInput> windowInputs;
-    private final ExceptionKeyGroup exceptions = new ExceptionKeyGroup(KEY_GROUP);
+    private final ExceptionKeyGroup exceptions = new ExceptionKeyGroup(KEY_GROUP, memory);
 
     LocalStages(JobSpec fileJob) {
         // In these stages the format only selects the encoding of count rows.
         job = createLocalJob(fileJob, JobSpec.Format.JSON);
         eventRouter = new EventRouter(job, this);
-        deduplicateGroup = job.deduplicate() == null ? null : new DeduplicateKeyGroup(job, KEY_GROUP);
+        deduplicateGroup = job.deduplicate() == null ? null : new DeduplicateKeyGroup(job, KEY_GROUP, memory);
         windowInputs = job.windows().stream()
-                .map(window -> new WindowInput(window, KEY_GROUP))
+                .map(window -> new WindowInput(window, KEY_GROUP, memory))
                 .toList();
     }
 
@@ -82,7 +84,7 @@ final class LocalStages implements RecordRouter {
         }
         for (int index = 0; index < windowInputs.size(); index++) {
             JobSpec.Window window = job.windows().get(index);
-            WindowKeyGroup group = new WindowKeyGroup(job, window, KEY_GROUP, Watermarks.MIN);
+            WindowKeyGroup group = new WindowKeyGroup(job, window, KEY_GROUP, Watermarks.MIN, memory);
             windowInputs
                     .get(index)
                     .advance(

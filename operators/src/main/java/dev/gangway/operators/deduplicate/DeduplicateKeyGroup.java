@@ -3,6 +3,7 @@ package dev.gangway.operators.deduplicate;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.HeldRecords;
 import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.Objects;
 
@@ -21,17 +22,20 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     final int keyGroup;
-    final HeldRecords heldRecords = new HeldRecords();
+    final HeldRecords heldRecords;
     final IdSet ids;
 
+    private final MemoryAccount memory;
     private final long retentionMs;
     private long releasedWatermark = Long.MIN_VALUE;
 
-    public DeduplicateKeyGroup(JobSpec job, int keyGroup) {
+    public DeduplicateKeyGroup(JobSpec job, int keyGroup, MemoryAccount parentMemory) {
+        memory = parentMemory.createChild();
+        heldRecords = new HeldRecords(memory);
         this.keyGroup = keyGroup;
         retentionMs =
                 Objects.requireNonNull(job.deduplicate(), "job.deduplicate").retentionMs();
-        ids = new IdSet(retentionMs);
+        ids = new IdSet(retentionMs, memory);
     }
 
     /** Holds a record that {@link EventRouter} routed to this key group. */
@@ -100,7 +104,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public long getMemoryBytes() {
-        return heldRecords.getMemoryBytes() + ids.getTotalMemoryBytes();
+    public MemoryAccount getMemory() {
+        return memory;
     }
 }

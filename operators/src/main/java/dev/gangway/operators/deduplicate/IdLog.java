@@ -2,6 +2,7 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.EntryLog;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 
 /** The retained ids in time order. Each is a {@link StateEntry} whose value is the position of its previous entry, or 0. */
@@ -35,6 +36,10 @@ final class IdLog extends EntryLog {
         int getKeyLength() {
             return entry.getKeyLength();
         }
+    }
+
+    IdLog(MemoryAccount memory) {
+        super(memory);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.SegmentedHashTable;
 import dev.gangway.operators.state.StateLimitException;
 import java.util.Arrays;
@@ -30,15 +31,18 @@ final class IdSet extends SegmentedHashTable {
     private static final int PROBE_LENGTH = 8;
 
     private final long retentionMs;
-    private final IdLog log = new IdLog();
-    private final IdLog.Cursor candidate = log.createCursor();
+    private final IdLog log;
+    private final IdLog.Cursor candidate;
     private long nextSweepPosition;
     private boolean indexed;
     /** The time of the last entry that came without a lookup. An undo that reaches it cannot restore the slots. */
     private long lastRestoredTime = Long.MIN_VALUE;
 
-    IdSet(long retentionMs) {
+    IdSet(long retentionMs, MemoryAccount memory) {
+        super(memory);
         this.retentionMs = retentionMs;
+        log = new IdLog(memory);
+        candidate = log.createCursor();
     }
 
     static int computeHash(byte[] array, int offset, int length) {
@@ -51,10 +55,6 @@ final class IdSet extends SegmentedHashTable {
 
     long getLastTime() {
         return log.getLastTime();
-    }
-
-    long getTotalMemoryBytes() {
-        return getMemoryBytes() + log.getMemoryBytes();
     }
 
     boolean isIndexed() {

@@ -5,6 +5,7 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.operators.state.HeldRecords;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.ReleasedRecords;
 
 /**
@@ -22,9 +23,10 @@ public final class ExceptionKeyGroup {
     }
 
     private final int keyGroup;
-    private final HeldRecords heldRecords = new HeldRecords();
+    private final HeldRecords heldRecords;
 
-    public ExceptionKeyGroup(int keyGroup) {
+    public ExceptionKeyGroup(int keyGroup, MemoryAccount memory) {
+        heldRecords = new HeldRecords(memory);
         this.keyGroup = keyGroup;
     }
 
@@ -46,10 +48,6 @@ public final class ExceptionKeyGroup {
             }
         }
         scratch.rowWriter.finish();
-    }
-
-    public long getMemoryBytes() {
-        return heldRecords.getMemoryBytes();
     }
 
     private static void writeRow(Scratch scratch, int index) {

@@ -3,40 +3,49 @@ package dev.gangway.operators.state;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
- * Recycles byte arrays among all key groups of a thread, so that state of constant size produces no garbage. Lengths
- * are powers of two, and the pool keeps at most {@link #MAX_BYTES_PER_LENGTH} of each.
+ * Recycles byte arrays among all key groups of a data loop, so that state of constant size produces no garbage. Lengths
+ * are powers of two, and the free arrays of each length take at most 1/256 of the loop's memory limit.
  */
-public final class BufferPool {
-    private static final int MAX_BYTES_PER_LENGTH = 1 << 21;
+final class BufferPool {
     static final int MAX_BUFFER_BYTES = 1 << 30;
-    private static final ThreadLocal<BufferPool> CURRENT = ThreadLocal.withInitial(BufferPool::new);
+    private static final long MAX_BYTES_PER_LENGTH = 8 << 20;
 
     /** Indexed by the binary logarithm of the length. */
     private final List<ArrayDeque<byte[]>> freeBuffers = new ArrayList<>();
 
-    private BufferPool() {
+    private final long maxBytesPerLength;
+    private final LongConsumer sizeListener;
+
+    /** {@code sizeListener} receives each change of the total length of the free arrays. */
+    BufferPool(long memoryLimitBytes, LongConsumer sizeListener) {
+        this.sizeListener = sizeListener;
+        maxBytesPerLength = Math.min(MAX_BYTES_PER_LENGTH, memoryLimitBytes / 256);
         for (int logLength = 0; logLength < Integer.SIZE; logLength++) {
             freeBuffers.add(new ArrayDeque<>());
         }
     }
 
-    /** Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two. */
-    public static byte[] acquireBuffer(int minBytes) {
+    byte[] acquireBuffer(int minBytes) {
         if (minBytes <= 0 || minBytes > MAX_BUFFER_BYTES) {
             throw new IllegalStateException("minBytes=" + minBytes + " is not in 1.." + MAX_BUFFER_BYTES);
         }
         int logLength = Integer.SIZE - Integer.numberOfLeadingZeros(minBytes - 1);
-        byte[] buffer = CURRENT.get().freeBuffers.get(logLength).pollLast();
-        return buffer == null ? new byte[1 << logLength] : buffer;
+        byte[] buffer = freeBuffers.get(logLength).pollLast();
+        if (buffer == null) {
+            return new byte[1 << logLength];
+        }
+        sizeListener.accept(-buffer.length);
+        return buffer;
     }
 
-    /** {@code buffer} came from {@link #acquireBuffer} and is not used again. */
-    public static void recycleBuffer(byte[] buffer) {
-        ArrayDeque<byte[]> free = CURRENT.get().freeBuffers.get(Integer.numberOfTrailingZeros(buffer.length));
-        if ((free.size() + 1L) * buffer.length <= MAX_BYTES_PER_LENGTH) {
+    void recycleBuffer(byte[] buffer) {
+        ArrayDeque<byte[]> free = freeBuffers.get(Integer.numberOfTrailingZeros(buffer.length));
+        if ((free.size() + 1L) * buffer.length <= maxBytesPerLength) {
             free.addLast(buffer);
+            sizeListener.accept(buffer.length);
         }
     }
 }

@@ -47,12 +47,17 @@ public abstract class EntryLog {
         }
     }
 
+    private final MemoryAccount memory;
     private Page[] ring = {NO_PAGE};
     private Page lastPage = NO_PAGE;
     private long firstPageNumber = 1;
     private long endPageNumber = 1;
     private long entryCount;
-    private long memoryBytes;
+    private long totalPageBytes;
+
+    protected EntryLog(MemoryAccount memory) {
+        this.memory = memory;
+    }
 
     /** Returns a cursor that has not been positioned. */
     public abstract EntryCursor createCursor();
@@ -74,10 +79,6 @@ public abstract class EntryLog {
 
     public long getEntryCount() {
         return entryCount;
-    }
-
-    public long getMemoryBytes() {
-        return memoryBytes;
     }
 
     /** The encoded size of the retained entries at or after {@code position}. */
@@ -177,10 +178,11 @@ public abstract class EntryLog {
             ring = larger;
         }
         // A page of at most a sixteenth of the log bounds the unused space in the first and last pages.
-        int pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, memoryBytes / 32));
-        lastPage = new Page(BufferPool.acquireBuffer(pageBytes), baseTime, lastPage.precedingBytes + lastPage.length);
+        int pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, totalPageBytes / 32));
+        lastPage = new Page(memory.acquireBuffer(pageBytes), baseTime, lastPage.precedingBytes + lastPage.length);
         ring[(int) endPageNumber++ & (ring.length - 1)] = lastPage;
-        memoryBytes += PAGE_OVERHEAD_BYTES + lastPage.array.length;
+        totalPageBytes += lastPage.array.length;
+        memory.addBytes(PAGE_OVERHEAD_BYTES);
         return lastPage;
     }
 
@@ -188,7 +190,8 @@ public abstract class EntryLog {
         Page page = getPage(pageNumber);
         ring[(int) pageNumber & (ring.length - 1)] = NO_PAGE;
         entryCount -= page.entryCount;
-        memoryBytes -= PAGE_OVERHEAD_BYTES + page.array.length;
-        BufferPool.recycleBuffer(page.array);
+        totalPageBytes -= page.array.length;
+        memory.addBytes(-PAGE_OVERHEAD_BYTES);
+        memory.recycleBuffer(page.array);
     }
 }

@@ -13,6 +13,7 @@ public final class HeldRecords {
     private static final int CACHED_BUCKET_COUNT = 8;
     private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
 
+    private final MemoryAccount memory;
     private final TreeMap<Long, TimeBucket> bucketsByStartTime = new TreeMap<>();
 
     /** A direct-mapped cache of the tree, which covers the usual distance between arrival and watermark. */
@@ -23,10 +24,13 @@ public final class HeldRecords {
 
     private long earliestTime = Long.MAX_VALUE;
     private long releasedWatermark = Long.MIN_VALUE;
-    private long memoryBytes;
 
     /** The size of the last drained bucket. Starting a bucket with it saves the copies of doubling. */
     private int expectedBucketBytes;
+
+    public HeldRecords(MemoryAccount memory) {
+        this.memory = memory;
+    }
 
     /** Copies the record. Its effective time must not be below a watermark that was already released. */
     public void addRecord(byte[] record, int offset, int length) {
@@ -35,10 +39,7 @@ public final class HeldRecords {
             throw new IllegalStateException(
                     "a record with effectiveTime=" + effectiveTime + " arrived after watermark=" + releasedWatermark);
         }
-        TimeBucket bucket = getOrCreateBucket(effectiveTime);
-        int previousBytes = bucket.getMemoryBytes();
-        bucket.addRecord(effectiveTime, record, offset, length);
-        memoryBytes += bucket.getMemoryBytes() - previousBytes;
+        getOrCreateBucket(effectiveTime).addRecord(effectiveTime, record, offset, length);
         earliestTime = Math.min(earliestTime, effectiveTime);
     }
 
@@ -65,7 +66,7 @@ public final class HeldRecords {
         if (bucket.isEmpty()) {
             bucketsByStartTime.remove(bucket.getStartTime());
             cachedBuckets[getCacheIndex(bucket.getStartTime())] = null;
-            memoryBytes -= bucket.getMemoryBytes();
+
             drainedBucket = bucket;
             expectedBucketBytes = Math.min(bucket.getUsedBytes(), MAX_EXPECTED_BUCKET_BYTES);
         }
@@ -82,11 +83,6 @@ public final class HeldRecords {
         Arrays.fill(cachedBuckets, null);
         earliestTime = Long.MAX_VALUE;
         releasedWatermark = watermark;
-        memoryBytes = 0;
-    }
-
-    public long getMemoryBytes() {
-        return memoryBytes;
     }
 
     private TimeBucket getOrCreateBucket(long effectiveTime) {
@@ -98,9 +94,8 @@ public final class HeldRecords {
     private TimeBucket loadBucket(long startTime) {
         TimeBucket bucket = bucketsByStartTime.get(startTime);
         if (bucket == null) {
-            bucket = new TimeBucket(startTime, isNearWatermark(startTime) ? expectedBucketBytes : 0);
+            bucket = new TimeBucket(memory, startTime, isNearWatermark(startTime) ? expectedBucketBytes : 0);
             bucketsByStartTime.put(startTime, bucket);
-            memoryBytes += bucket.getMemoryBytes();
         }
         cachedBuckets[getCacheIndex(startTime)] = bucket;
         return bucket;

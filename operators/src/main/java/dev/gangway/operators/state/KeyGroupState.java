@@ -20,5 +20,6 @@ public interface KeyGroupState {
     /** Declares that no undo will go below {@code watermark}. Call it regularly: each call frees some memory. */
     void release(long watermark);
 
-    long getMemoryBytes();
+    /** The account of this key group alone. Close it when the state is dropped. */
+    MemoryAccount getMemory();
 }

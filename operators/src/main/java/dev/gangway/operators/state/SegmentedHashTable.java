@@ -70,10 +70,12 @@ public abstract class SegmentedHashTable {
         }
     }
 
+    private final MemoryAccount memory;
     private long[][] directory = {EMPTY_SEGMENT};
     private int directoryDepth;
     private int segmentCount = 1;
     private long slotCount;
+    private long memoryBytes;
     private int sweepHash;
     /** During a load, the index after the last slot of each segment. */
     private int[] loadIndexes = new int[0];
@@ -82,12 +84,12 @@ public abstract class SegmentedHashTable {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
+    protected SegmentedHashTable(MemoryAccount memory) {
+        this.memory = memory;
+    }
+
     /** Copies the live slots of {@code segment} to {@code liveSlots}, which is as long, and returns their number. */
     protected abstract int collectLiveSlots(long[] segment, long[] liveSlots);
-
-    public final long getMemoryBytes() {
-        return slotCount == 0 ? 0 : slotCount * Long.BYTES + (long) segmentCount * SEGMENT_OVERHEAD_BYTES;
-    }
 
     /** The part of {@code hash} that a slot stores, which all other methods expect. It is never 0, so no used slot is. */
     protected static int truncateHash(int hash) {
@@ -189,6 +191,8 @@ public abstract class SegmentedHashTable {
 
     /** Frees all slots. */
     protected final void clearSlots() {
+        memory.addBytes(-memoryBytes);
+        memoryBytes = 0;
         directory = new long[][] {EMPTY_SEGMENT};
         directoryDepth = 0;
         segmentCount = 1;
@@ -282,7 +286,7 @@ public abstract class SegmentedHashTable {
             fillSegment(segment, liveSlots, 0, liveCount);
             return;
         }
-        slotCount -= oldSlotCount;
+        countSegment(oldSlotCount, -1);
         if (maySplit && newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
             splitSegment(hash, depth, liveSlots, liveCount);
         } else {
@@ -322,8 +326,16 @@ public abstract class SegmentedHashTable {
         int directorySpan = 1 << (directoryDepth - depth);
         int first = getDirectoryIndex(hash) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
-        slotCount += segmentSlotCount;
+        countSegment(segmentSlotCount, 1);
         return segment;
+    }
+
+    /** {@code sign} is 1 for a new segment, and -1 for one that is replaced. The shared empty segment counts as 0 slots. */
+    private void countSegment(long segmentSlotCount, int sign) {
+        long segmentBytes = segmentSlotCount == 0 ? 0 : segmentSlotCount * Long.BYTES + SEGMENT_OVERHEAD_BYTES;
+        slotCount += sign * segmentSlotCount;
+        memoryBytes += sign * segmentBytes;
+        memory.addBytes(sign * segmentBytes);
     }
 
     /** Inserts live slots into an empty segment. A bitmap finds each free index without an unpredictable branch. */

@@ -20,6 +20,7 @@ final class TimeBucket {
     /** This object, its array header and its tree node. */
     private static final int OVERHEAD_BYTES = 120;
 
+    private final MemoryAccount memory;
     private final long startTime;
     private byte[] array;
     private int length = LIST_HEADS_BYTES;
@@ -31,9 +32,11 @@ final class TimeBucket {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
 
-    TimeBucket(long startTime, int expectedBytes) {
+    TimeBucket(MemoryAccount memory, long startTime, int expectedBytes) {
+        this.memory = memory;
+        memory.addBytes(OVERHEAD_BYTES);
         this.startTime = startTime;
-        array = BufferPool.acquireBuffer(Math.max(2 * LIST_HEADS_BYTES, expectedBytes));
+        array = memory.acquireBuffer(Math.max(2 * LIST_HEADS_BYTES, expectedBytes));
         for (int offset = 0; offset < LIST_HEADS_BYTES; offset += Long.BYTES) {
             Bytes.putLong(array, offset, 0);
         }
@@ -58,10 +61,6 @@ final class TimeBucket {
 
     int getUsedBytes() {
         return length;
-    }
-
-    int getMemoryBytes() {
-        return OVERHEAD_BYTES + array.length;
     }
 
     void addRecord(long effectiveTime, byte[] record, int offset, int recordLength) {
@@ -104,9 +103,9 @@ final class TimeBucket {
                     + " bytes of events within " + WIDTH_MS + " ms of event time. Submit the job with a higher"
                     + " max_parallelism, or use finer event times");
         }
-        byte[] larger = BufferPool.acquireBuffer(minBytes);
+        byte[] larger = memory.acquireBuffer(minBytes);
         System.arraycopy(array, 0, larger, 0, length);
-        BufferPool.recycleBuffer(array);
+        memory.recycleBuffer(array);
         array = larger;
     }
 
@@ -120,6 +119,7 @@ final class TimeBucket {
     }
 
     void recycleArray() {
-        BufferPool.recycleBuffer(array);
+        memory.addBytes(-OVERHEAD_BYTES);
+        memory.recycleBuffer(array);
     }
 }

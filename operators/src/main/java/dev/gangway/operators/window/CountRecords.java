@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
 
 /**
@@ -12,19 +13,16 @@ import java.util.Arrays;
 final class CountRecords {
     private static final long MARK_FLAG = Long.MIN_VALUE;
 
-    private final RecordPages pages = new RecordPages();
+    private final RecordPages pages;
     private final int sizeCount;
 
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
-    CountRecords(int sizeCount) {
+    CountRecords(int sizeCount, MemoryAccount memory) {
+        pages = new RecordPages(memory);
         this.sizeCount = sizeCount;
-    }
-
-    long getMemoryBytes() {
-        return pages.getMemoryBytes();
     }
 
     /** The index of a count among the longs of a record. */

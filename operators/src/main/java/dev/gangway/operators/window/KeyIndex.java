@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.SegmentedHashTable;
 
 /**
@@ -14,7 +15,8 @@ final class KeyIndex extends SegmentedHashTable {
     private final CountRecords records;
     private long keyCount;
 
-    KeyIndex(CountRecords records) {
+    KeyIndex(CountRecords records, MemoryAccount memory) {
+        super(memory);
         this.records = records;
     }
 

@@ -1,6 +1,7 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -24,20 +25,20 @@ final class LateEntryIndex {
     }
 
     private final TreeMap<Long, PositionList> listsByEventTime = new TreeMap<>();
-    private long memoryBytes;
+    private final MemoryAccount memory;
 
-    long getMemoryBytes() {
-        return memoryBytes;
+    LateEntryIndex(MemoryAccount memory) {
+        this.memory = memory;
     }
 
     void addEntry(long eventTime, long position) {
         PositionList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new PositionList());
-        memoryBytes -= list.length == 0 ? 0 : list.getMemoryBytes();
+        long previousBytes = list.length == 0 ? 0 : list.getMemoryBytes();
         if (list.length == list.positions.length) {
             list.positions = Arrays.copyOf(list.positions, 2 * list.length);
         }
         list.positions[list.length++] = position;
-        memoryBytes += list.getMemoryBytes();
+        memory.addBytes(list.getMemoryBytes() - previousBytes);
     }
 
     /** Removes the entries of {@code eventTime} at or after {@code position}. */
@@ -77,6 +78,6 @@ final class LateEntryIndex {
 
     private void removeList(long eventTime) {
         PositionList list = listsByEventTime.remove(eventTime);
-        memoryBytes -= list == null ? 0 : list.getMemoryBytes();
+        memory.addBytes(list == null ? 0 : -list.getMemoryBytes());
     }
 }

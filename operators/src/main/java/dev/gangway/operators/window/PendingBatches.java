@@ -1,9 +1,9 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.state.BufferPool;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayDeque;
 
 /**
@@ -34,9 +34,13 @@ final class PendingBatches {
         }
     }
 
+    private final MemoryAccount memory;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
     private long byteCount;
-    private long memoryBytes;
+
+    PendingBatches(MemoryAccount memory) {
+        this.memory = memory;
+    }
 
     boolean isEmpty() {
         return chunks.isEmpty();
@@ -44,10 +48,6 @@ final class PendingBatches {
 
     long getByteCount() {
         return byteCount;
-    }
-
-    long getMemoryBytes() {
-        return memoryBytes;
     }
 
     /** The time of the first entry, or {@link EntryCursor#END_TIME}. */
@@ -67,9 +67,8 @@ final class PendingBatches {
         if (chunk == null || chunk.array.length - chunk.end < batchBytes) {
             // Several batches to a chunk bound the unused space at its end.
             long sharedBytes = Math.min(MAX_SHARED_CHUNK_BYTES, Math.max(4L * batchBytes, byteCount / 32));
-            chunk = new Chunk(BufferPool.acquireBuffer((int) Math.max(batchBytes, sharedBytes)));
+            chunk = new Chunk(memory.acquireBuffer((int) Math.max(batchBytes, sharedBytes)));
             chunks.addLast(chunk);
-            memoryBytes += chunk.array.length;
         }
         Bytes.putLong(chunk.array, chunk.end, reader.getBaseTime());
         Bytes.putLong(chunk.array, chunk.end + TIMESTAMP_OFFSET, reader.getTimestamp());
@@ -94,7 +93,7 @@ final class PendingBatches {
         chunk.start += batchBytes;
         byteCount -= batchBytes;
         if (chunk.start == chunk.end) {
-            freeChunk(chunks.removeFirst());
+            memory.recycleBuffer(chunks.removeFirst().array);
         }
     }
 
@@ -118,17 +117,12 @@ final class PendingBatches {
             if (end > chunk.start) {
                 return;
             }
-            freeChunk(chunks.removeLast());
+            memory.recycleBuffer(chunks.removeLast().array);
         }
     }
 
     private long readFirstHeader(int fieldOffset) {
         Chunk chunk = chunks.getFirst();
         return Bytes.getLong(chunk.array, chunk.start + fieldOffset);
-    }
-
-    private void freeChunk(Chunk chunk) {
-        memoryBytes -= chunk.array.length;
-        BufferPool.recycleBuffer(chunk.array);
     }
 }

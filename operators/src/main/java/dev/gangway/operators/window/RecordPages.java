@@ -1,5 +1,6 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ final class RecordPages {
         }
     }
 
+    private final MemoryAccount memory;
     private final List<Page> pages = new ArrayList<>();
     private final BitSet usedPages = new BitSet();
 
@@ -42,7 +44,10 @@ final class RecordPages {
     private final List<BitSet> openPagesByRecordWords = new ArrayList<>();
 
     private long[][] wordsByPage = new long[0][];
-    private long memoryBytes;
+
+    RecordPages(MemoryAccount memory) {
+        this.memory = memory;
+    }
 
     static int getOffset(int address) {
         return address & (PAGE_WORDS - 1);
@@ -55,10 +60,6 @@ final class RecordPages {
 
     int getRecordWords(int address) {
         return pages.get(address >>> PAGE_BITS).recordWords;
-    }
-
-    long getMemoryBytes() {
-        return memoryBytes;
     }
 
     /** Returns the address of a record whose content is undefined. */
@@ -99,7 +100,7 @@ final class RecordPages {
         if (page.usedCount == 0) {
             resizePage(pageIndex, 0);
             usedPages.clear(pageIndex);
-            memoryBytes -= PAGE_OVERHEAD_BYTES;
+            memory.addBytes(-PAGE_OVERHEAD_BYTES);
         } else if (pageIndex < SMALL_PAGE_COUNT) {
             int usedWords = page.usedRecords.length() * page.recordWords;
             if (8 * usedWords < wordsByPage[pageIndex].length) {
@@ -126,8 +127,9 @@ final class RecordPages {
     private int allocatePage(int recordWords) {
         int pageIndex = usedPages.nextClearBit(0);
         if (pageIndex == MAX_PAGE_COUNT) {
-            throw new StateLimitException("the keys of one window key group take more than " + memoryBytes
-                    + " bytes; shorten the window sizes or raise max_parallelism");
+            throw new StateLimitException(
+                    "the keys of one window key group take more than " + (long) MAX_PAGE_COUNT * PAGE_WORDS * Long.BYTES
+                            + " bytes; shorten the window sizes or raise max_parallelism");
         }
         if (pageIndex == pages.size()) {
             pages.add(new Page());
@@ -138,12 +140,12 @@ final class RecordPages {
         wordsByPage[pageIndex] = NO_WORDS;
         pages.get(pageIndex).recordWords = recordWords;
         usedPages.set(pageIndex);
-        memoryBytes += PAGE_OVERHEAD_BYTES;
+        memory.addBytes(PAGE_OVERHEAD_BYTES);
         return pageIndex;
     }
 
     private void resizePage(int pageIndex, int wordCount) {
-        memoryBytes += (long) (wordCount - wordsByPage[pageIndex].length) * Long.BYTES;
+        memory.addBytes((long) (wordCount - wordsByPage[pageIndex].length) * Long.BYTES);
         wordsByPage[pageIndex] = Arrays.copyOf(wordsByPage[pageIndex], wordCount);
     }
 }

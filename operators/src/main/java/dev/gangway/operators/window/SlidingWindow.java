@@ -18,7 +18,7 @@ final class SlidingWindow {
     private final WindowLog.Cursor addCursor;
     private final WindowLog.Cursor[] expiryCursors;
     private final WindowLog.Cursor lateCursor;
-    private final LateEntryIndex lateEntries = new LateEntryIndex();
+    private final LateEntryIndex lateEntries;
 
     /** For each size, the lowest event time of a late entry that it counts. */
     private final long[] earliestLateTimes;
@@ -29,7 +29,14 @@ final class SlidingWindow {
     private long windowEnd;
     private long work;
 
-    SlidingWindow(WindowLog log, CountRecords records, long[] sizesMs, int largestSizeIndex, long windowEnd) {
+    SlidingWindow(
+            WindowLog log,
+            CountRecords records,
+            LateEntryIndex lateEntries,
+            long[] sizesMs,
+            int largestSizeIndex,
+            long windowEnd) {
+        this.lateEntries = lateEntries;
         this.records = records;
         this.sizesMs = sizesMs;
         this.largestSizeIndex = largestSizeIndex;
@@ -55,10 +62,6 @@ final class SlidingWindow {
     /** The number of times that an entry or a record was visited. */
     long getWork() {
         return work;
-    }
-
-    long getMemoryBytes() {
-        return lateEntries.getMemoryBytes();
     }
 
     /** False only if all counts are 0. An expired late entry keeps it true until its effective time leaves the window. */

@@ -4,6 +4,7 @@ import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.HeldRecords;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.ReleasedRecords;
 import dev.gangway.protocol.job.JobSpec;
 
@@ -29,9 +30,10 @@ public final class WindowInput {
     private final int keyGroup;
     private final Slide slide;
     private final CombiningSampler sampler = new CombiningSampler();
-    private final HeldRecords heldRecords = new HeldRecords();
+    private final HeldRecords heldRecords;
 
-    public WindowInput(JobSpec.Window window, int keyGroup) {
+    public WindowInput(JobSpec.Window window, int keyGroup, MemoryAccount memory) {
+        heldRecords = new HeldRecords(memory);
         this.keyGroup = keyGroup;
         slide = new Slide(window.slideMs());
     }
@@ -54,10 +56,6 @@ public final class WindowInput {
         }
         scratch.combiner.drainIncrements();
         scratch.changelogWriter.finish();
-    }
-
-    public long getMemoryBytes() {
-        return heldRecords.getMemoryBytes();
     }
 
     private void combineRecords(Scratch scratch) {

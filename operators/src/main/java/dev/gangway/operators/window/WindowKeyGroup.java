@@ -5,6 +5,7 @@ import dev.gangway.operators.format.CountRowEncoder;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 
@@ -29,9 +30,10 @@ public final class WindowKeyGroup implements KeyGroupState {
     private final boolean emitsEveryWindow;
     private final Slide slide;
     private final CountRowEncoder rowEncoder;
-    private final PendingBatches pendingBatches = new PendingBatches();
-    private final WindowLog log = new WindowLog();
-    private final WindowLog.Cursor releaseCursor = log.createCursor();
+    private final MemoryAccount memory;
+    private final PendingBatches pendingBatches;
+    private final WindowLog log;
+    private final WindowLog.Cursor releaseCursor;
     private final CountRecords records;
     private final KeyIndex keys;
     private final SlidingWindow slidingWindow;
@@ -51,7 +53,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     private long rowCount;
 
     /** {@code historyStart} is the lowest window start for which the stage receives all events. */
-    public WindowKeyGroup(JobSpec job, JobSpec.Window window, int keyGroup, long historyStart) {
+    public WindowKeyGroup(
+            JobSpec job, JobSpec.Window window, int keyGroup, long historyStart, MemoryAccount parentMemory) {
         long[] sizesMs = window.sizesMs().stream().mapToLong(Long::longValue).toArray();
         for (long sizeMs : sizesMs) {
             if (sizeMs <= 0 || sizeMs % window.slideMs() != 0) {
@@ -65,9 +68,14 @@ public final class WindowKeyGroup implements KeyGroupState {
         slide = new Slide(window.slideMs());
         rowEncoder = CountRowEncoder.create(job, window);
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
-        records = new CountRecords(sizesMs.length);
-        keys = new KeyIndex(records);
-        slidingWindow = new SlidingWindow(log, records, sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
+        memory = parentMemory.createChild();
+        pendingBatches = new PendingBatches(memory);
+        log = new WindowLog(memory);
+        releaseCursor = log.createCursor();
+        records = new CountRecords(sizesMs.length, memory);
+        keys = new KeyIndex(records, memory);
+        slidingWindow = new SlidingWindow(
+                log, records, new LateEntryIndex(memory), sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
     }
 
@@ -96,7 +104,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         emitThrough(Math.min(watermark, pendingBatches.getFirstTime()), Long.MAX_VALUE, NO_ROWS);
     }
 
-    /** Counts all batches, which must lie below {@code watermark}, for a copy that is about to become the owner. */
+    /** Counts all batches, which must lie below {@code watermark}, for a copy that must take over at once. */
     public void followAsSuccessor(long watermark) {
         skipThrough(watermark);
         emit(watermark, Integer.MAX_VALUE, NO_ROWS);
@@ -204,12 +212,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public long getMemoryBytes() {
-        return pendingBatches.getMemoryBytes()
-                + log.getMemoryBytes()
-                + records.getMemoryBytes()
-                + keys.getMemoryBytes()
-                + slidingWindow.getMemoryBytes();
+    public MemoryAccount getMemory() {
+        return memory;
     }
 
     private ChangelogReader wrapBatch(byte[] batch, int offset, int length) {

@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.EntryLog;
+import dev.gangway.operators.state.MemoryAccount;
 
 /**
  * The entries of a window key group in time order. Each is read once for each window size and twice more, so it has a
@@ -73,6 +74,10 @@ final class WindowLog extends EntryLog {
                 moveToNext();
             }
         }
+    }
+
+    WindowLog(MemoryAccount memory) {
+        super(memory);
     }
 
     @Override

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.MemoryAccount;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IdSetTest {
+    private final MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
     private final IdBatch batch = new IdBatch();
     private final Key id = new Key();
 
@@ -22,7 +24,7 @@ class IdSetTest {
             id.setLong(++second);
             first = valuesByHash.put(IdSet.computeHash(id.getBytes(), 0, id.getLength()), second);
         }
-        IdSet ids = new IdSet(1000);
+        IdSet ids = new IdSet(1000, memory);
         assertThat(addId(ids, id.setLong(first), 0)).isPositive();
         assertThat(addId(ids, id.setLong(second), 1)).isPositive();
         ids.undoFrom(1);
@@ -34,7 +36,7 @@ class IdSetTest {
     @Test
     void resultsAreExactWhenSlotPositionsWrap() {
         int retentionMs = 8;
-        IdSet ids = new IdSet(retentionMs);
+        IdSet ids = new IdSet(retentionMs, memory);
         byte[] content = new byte[Key.MAX_CONTENT_BYTES];
         long wrongResultCount = 0;
         long position = 0;
@@ -47,13 +49,13 @@ class IdSetTest {
             ids.releaseBefore(time);
         }
         assertThat(wrongResultCount).isZero();
-        assertThat(ids.getTotalMemoryBytes()).isLessThan(10_000);
+        assertThat(memory.getUsedBytes()).isLessThan(10_000);
     }
 
     @Test
     void restoredIdsAreFoundInEverySegment() {
         int idCount = 100_000;
-        IdSet ids = new IdSet(idCount);
+        IdSet ids = new IdSet(idCount, memory);
         for (int time = 0; time < idCount; time++) {
             ids.restoreId(time, id.setLong(time).getBytes(), 0, id.getLength());
         }
@@ -66,7 +68,7 @@ class IdSetTest {
 
     @Test
     void undoBelowRestoredIdsFindsTheirEarlierCopies() {
-        IdSet ids = new IdSet(10);
+        IdSet ids = new IdSet(10, memory);
         ids.restoreId(0, id.setLong(7).getBytes(), 0, id.getLength());
         ids.restoreId(20, id.getBytes(), 0, id.getLength());
         assertThat(addId(ids, id, 30)).isNegative();
@@ -80,7 +82,7 @@ class IdSetTest {
     /** A load sizes the segments for uniform hashes. */
     @Test
     void restoredIdsWithSkewedHashesAreFound() {
-        IdSet ids = new IdSet(1);
+        IdSet ids = new IdSet(1, memory);
         long[] values = LongStream.range(0, 400_000)
                 .filter(value -> IdSet.computeHash(id.setLong(value).getBytes(), 0, id.getLength()) >>> 29 == 0)
                 .toArray();

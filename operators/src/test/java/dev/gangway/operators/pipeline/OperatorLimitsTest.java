@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -20,6 +21,7 @@ class OperatorLimitsTest {
     private static final long START_TIME = 1_800_000_000_000L;
     private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
 
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     private final Random random = new Random(1);
 
     @Test
@@ -37,14 +39,14 @@ class OperatorLimitsTest {
             }
             if (time % 25 == 0) {
                 pipeline.completeEpoch(time);
-                assertThat(ids.getMemoryBytes()).isLessThan(40 * retainedCount);
-                assertThat(counts.getMemoryBytes()).isLessThan(24 * retainedCount);
+                assertThat(ids.getMemory().getUsedBytes()).isLessThan(40 * retainedCount);
+                assertThat(counts.getMemory().getUsedBytes()).isLessThan(24 * retainedCount);
             }
         }
         pipeline.completeEpoch(time + 2001);
         assertThat(ids.getIdCount()).isZero();
-        assertThat(ids.getMemoryBytes()).isZero();
-        assertThat(counts.getMemoryBytes()).isZero();
+        assertThat(ids.getMemory().getUsedBytes()).isZero();
+        assertThat(counts.getMemory().getUsedBytes()).isZero();
     }
 
     @Test
@@ -57,8 +59,9 @@ class OperatorLimitsTest {
             pipeline.sendEvent(Event.createOnTime(generateId(), "key" + time % 10_000, time));
             pipeline.completeEpoch(time);
         }
-        assertThat(pipeline.deduplicateGroups[0].getMemoryBytes()).isBetween(1L, 20_000L);
-        assertThat(pipeline.windowStages.get(0).groups[0].getMemoryBytes()).isBetween(1L, 40_000L);
+        assertThat(pipeline.deduplicateGroups[0].getMemory().getUsedBytes()).isBetween(1L, 20_000L);
+        assertThat(pipeline.windowStages.get(0).groups[0].getMemory().getUsedBytes())
+                .isBetween(1L, 40_000L);
     }
 
     @Test
@@ -164,7 +167,7 @@ class OperatorLimitsTest {
             pipeline.sendEvent(Event.createOnTime(generateId(), "key", START_TIME + index % 100));
         }
         pipeline.completeEpoch(START_TIME + 100);
-        DeduplicateKeyGroup restored = new DeduplicateKeyGroup(job, 0);
+        DeduplicateKeyGroup restored = new DeduplicateKeyGroup(job, 0, memory);
         assertThat(pipeline.idChangelog.getBatches()).hasSizeGreaterThan(2);
         for (RecordedTopic.Batch batch : pipeline.idChangelog.getBatches()) {
             restored.applyChangelog(batch.bytes(), 0, batch.bytes().length);

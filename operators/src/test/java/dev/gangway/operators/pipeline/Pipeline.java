@@ -11,6 +11,7 @@ import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.ExceptionRows;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.Random;
 
 /** The keyed stages of a job in one thread, with commits and restarts, driven as a worker drives them. */
 final class Pipeline implements RecordRouter {
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     final DeduplicateKeyGroup[] deduplicateGroups;
     final List<WindowStage> windowStages;
     final RecordedTopic uniqueRows = new RecordedTopic();
@@ -47,7 +49,7 @@ final class Pipeline implements RecordRouter {
         decoded = new DecodedEvent(job.windows().size());
         exceptionGroups = new ExceptionKeyGroup[job.maxParallelism()];
         deduplicateGroups = new DeduplicateKeyGroup[job.deduplicate() == null ? 0 : job.maxParallelism()];
-        Arrays.setAll(deduplicateGroups, keyGroup -> new DeduplicateKeyGroup(job, keyGroup));
+        Arrays.setAll(deduplicateGroups, keyGroup -> new DeduplicateKeyGroup(job, keyGroup, memory));
         windowStages = job.windows().stream()
                 .map(window -> new WindowStage(job, window, historyStart))
                 .toList();
@@ -176,7 +178,7 @@ final class Pipeline implements RecordRouter {
     }
 
     private DeduplicateKeyGroup restoreDeduplicateGroup(int keyGroup, Random random) {
-        DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, keyGroup);
+        DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, keyGroup, memory);
         for (RecordedTopic.Batch batch : idChangelog.listBatchesAfter(keyGroup, watermark - group.getHistoryMs())) {
             if (random.nextInt(4) == 0) {
                 group.storeChangelog(batch.bytes(), 0, batch.bytes().length);
@@ -193,6 +195,6 @@ final class Pipeline implements RecordRouter {
     private void createOperators() {
         eventRouter = new EventRouter(job, this);
         deduplicateOperator = job.deduplicate() == null ? null : new DeduplicateOperator(job, this, combine);
-        Arrays.setAll(exceptionGroups, ExceptionKeyGroup::new);
+        Arrays.setAll(exceptionGroups, keyGroup -> new ExceptionKeyGroup(keyGroup, memory));
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.operators.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowInput;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
@@ -15,6 +16,7 @@ import java.util.Random;
 
 /** All key groups of one window stage, driven as a worker drives them. */
 final class WindowStage {
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     final JobSpec.Window window;
     final WindowInput[] inputs;
     final WindowKeyGroup[] groups;
@@ -33,12 +35,12 @@ final class WindowStage {
         this.historyStart = historyStart;
         inputs = new WindowInput[job.maxParallelism()];
         groups = new WindowKeyGroup[job.maxParallelism()];
-        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup));
-        Arrays.setAll(groups, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart));
+        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup, memory));
+        Arrays.setAll(groups, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart, memory));
         committedEmittedThrough = new long[groups.length];
         Arrays.fill(committedEmittedThrough, Watermarks.MIN);
         standbys = new WindowKeyGroup[groups.length];
-        Arrays.setAll(standbys, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart));
+        Arrays.setAll(standbys, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart, memory));
         standbyWatermarks = committedEmittedThrough.clone();
     }
 
@@ -88,7 +90,7 @@ final class WindowStage {
     void restartAttempt(long committedWatermark, Random random) {
         changelog.discardUncommittedBatches();
         rows.discardUncommittedBatches();
-        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup));
+        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup, memory));
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
             if (random.nextInt(3) == 0) {
                 restoreKeyGroup(keyGroup, random);
@@ -129,7 +131,7 @@ final class WindowStage {
     }
 
     private void restoreKeyGroup(int keyGroup, Random random) {
-        WindowKeyGroup group = new WindowKeyGroup(job, window, keyGroup, historyStart);
+        WindowKeyGroup group = new WindowKeyGroup(job, window, keyGroup, historyStart, memory);
         long emittedThrough = committedEmittedThrough[keyGroup];
         group.skipThrough(emittedThrough);
         for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, emittedThrough - group.getHistoryMs())) {

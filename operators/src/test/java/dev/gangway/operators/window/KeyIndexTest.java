@@ -3,6 +3,7 @@ package dev.gangway.operators.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,8 +13,9 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class KeyIndexTest {
-    private final CountRecords records = new CountRecords(2);
-    private final KeyIndex keys = new KeyIndex(records);
+    private final MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
+    private final CountRecords records = new CountRecords(2, memory);
+    private final KeyIndex keys = new KeyIndex(records, memory);
     private final EntryBatch batch = new EntryBatch();
 
     /** Among this many keys, about 20 pairs have the same 29 hash bits. */
@@ -34,7 +36,7 @@ class KeyIndexTest {
             releaseRecord(address);
             keys.shrinkIncrementally();
         }
-        assertThat(records.getMemoryBytes() + keys.getMemoryBytes()).isZero();
+        assertThat(memory.getUsedBytes()).isZero();
     }
 
     private int acquireRecord(String text) {

@@ -7,21 +7,24 @@ import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.pipeline.Jobs;
 import dev.gangway.operators.state.ChangelogWriter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import org.junit.jupiter.api.Test;
 
 class WindowKeyGroupTest {
+    private final MemoryAccount memory = MemoryAccount.createUnlimited();
+
     @Test
     void formerOwnerAsStandbyKeepsOnlyTheBatchesOfOneWindow() {
         JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 1000L);
-        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
         for (long time = 0; time < 2000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length));
             group.followAsSuccessor(time + 1);
             group.release(time + 1);
         }
-        long ownerBytes = group.getMemoryBytes();
+        long ownerBytes = group.getMemory().getUsedBytes();
 
         for (long time = 2000; time < 6000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.storeChangelog(batch, offset, length));
@@ -29,7 +32,7 @@ class WindowKeyGroupTest {
             group.release(time + 1);
         }
 
-        assertThat(group.getMemoryBytes()).isLessThan(ownerBytes / 4);
+        assertThat(group.getMemory().getUsedBytes()).isLessThan(ownerBytes / 4);
     }
 
     /** 100 new keys at {@code time}. */
@@ -46,7 +49,7 @@ class WindowKeyGroupTest {
     @Test
     void countsExceed32Bits() {
         JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 10, 10L, 20L);
-        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
         Key key = new Key().setLong(7);
         long increment = (3_000_000_000L - 1) << 1;
         ChangelogWriter writer = new ChangelogWriter();

@@ -41,7 +41,6 @@ public final class LogClient {
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
     private long topologyVersion = -1;
     private long nextRequestId;
-    private Runnable dataListener = () -> {};
 
     /** Receives any response but a {@code RETRY} failure. The payload is valid only during the call. */
     public interface Callback {
@@ -50,11 +49,6 @@ public final class LogClient {
 
     public LogClient(Environment environment) {
         this.environment = environment;
-    }
-
-    /** {@code listener} runs after each response with input or changelog batches, which grow state between epochs. */
-    public void setDataListener(Runnable listener) {
-        dataListener = listener;
     }
 
     public void updateTopology(LogTopology topology) {
@@ -264,9 +258,6 @@ public final class LogClient {
             request.queue.backoffNs = MIN_BACKOFF_NS;
             request.finish();
             request.callback.onResponse(response, frame);
-            if (response instanceof LogResponse.Changelog || response instanceof LogResponse.Input) {
-                dataListener.run();
-            }
         }
 
         @Override

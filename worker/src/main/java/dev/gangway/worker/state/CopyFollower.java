@@ -4,6 +4,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,8 @@ public final class CopyFollower {
         @Nullable
         KeyGroupReplica openCopy(KeyGroupId id);
 
-        /** Whether the copies only store their entries. Otherwise they are ready to take over at once. */
-        boolean isStandby();
+        /** The size below which the copy only stores its entries. A larger one is ready to take over at once. */
+        long getMaxStoredBytes(KeyGroupId id);
 
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
@@ -114,13 +115,13 @@ public final class CopyFollower {
             return;
         }
         long startNs = loop.getNanoTime();
+        List<byte[]> slice = new ArrayList<>();
         for (int byteCount = 0; batches.hasNext() && byteCount < SLICE_BYTES; ) {
             byte[] batch = batches.next();
-            replica.addBatch(batch, policy.isStandby());
+            slice.add(batch);
             byteCount += batch.length;
         }
-        // The first batch may begin below the start position, so a copy must not advance before it.
-        replica.followAppliedBatches(policy.isStandby());
+        replica.followBatches(slice, policy.getMaxStoredBytes(replica.getId()));
         if (batches.hasNext() || continues) {
             long pauseNs = policy.sharesLoop() ? loop.getNanoTime() - startNs : 0;
             timer = loop.schedule(pauseNs, () -> applySlice(replica, batches, continues));

@@ -1,15 +1,16 @@
 package dev.gangway.worker.state;
 
 import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 
 /** The retained ids of one key group. */
 public final class DeduplicateReplica extends KeyGroupReplica {
     private final DeduplicateKeyGroup state;
 
-    DeduplicateReplica(KeyGroupId id, JobSpec spec) {
+    DeduplicateReplica(KeyGroupId id, JobSpec spec, MemoryAccount parentMemory) {
         super(id);
-        state = new DeduplicateKeyGroup(spec, id.keyGroup());
+        state = new DeduplicateKeyGroup(spec, id.keyGroup(), parentMemory);
     }
 
     @Override
@@ -23,8 +24,8 @@ public final class DeduplicateReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches(boolean standby) {
-        if (!standby) {
+    void followAppliedBatches(boolean storedOnly) {
+        if (!storedOnly) {
             state.buildIndex();
         }
         markCommitted(getAppliedThrough(), getAppliedThrough());

@@ -5,6 +5,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
@@ -13,6 +14,8 @@ import java.nio.ByteBuffer;
  * below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
  */
 public abstract class KeyGroupReplica {
+    private static final double MIN_PREDICTING_SHARE = 1.0 / 16;
+
     private final KeyGroupId id;
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
@@ -21,6 +24,8 @@ public abstract class KeyGroupReplica {
     private long startPosition = Watermarks.MIN;
 
     private long writerAttempt;
+    private long firstStoredTimestamp = Watermarks.MAX;
+    private boolean storesOnly = true;
 
     KeyGroupReplica(KeyGroupId id) {
         this.id = id;
@@ -31,8 +36,8 @@ public abstract class KeyGroupReplica {
     /** Drops the effects of everything at or after {@code watermark}; output resumes after {@code position}. */
     abstract void undoState(long watermark, long position);
 
-    /** Brings a copy up to date with its batches. A standby leaves its index and counts to a promotion. */
-    abstract void followAppliedBatches(boolean standby);
+    /** Brings a copy up to date with its batches. With {@code storedOnly}, it builds no index and no counts. */
+    abstract void followAppliedBatches(boolean storedOnly);
 
     /** The watermark up to which a changelog batch completes the state. */
     public static long getTimestamp(byte[] batch) {
@@ -52,13 +57,33 @@ public abstract class KeyGroupReplica {
         addBatch(batch, false);
     }
 
-    /** Like {@link #applyBatch}, but a standby only stores the entries. */
-    void addBatch(byte[] batch, boolean standby) {
+    /**
+     * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the counts to its
+     * promotion, until it is predicted to exceed {@code maxStoredBytes}.
+     */
+    void followBatches(List<byte[]> batches, long maxStoredBytes) {
+
+        firstStoredTimestamp = Math.min(firstStoredTimestamp, getTimestamp(batches.get(0)));
+        storesOnly &= predictMemoryBytes() < maxStoredBytes;
+        batches.forEach(batch -> addBatch(batch, storesOnly));
+        // The first batch may begin below the start position, so a copy must not advance before it.
+        followAppliedBatches(storesOnly);
+    }
+
+    /** Extrapolates to the whole history, so that a large copy is indexed while that still takes little time. */
+    private long predictMemoryBytes() {
+        double storedShare =
+                (double) (appliedThrough - firstStoredTimestamp) / getState().getHistoryMs();
+        return (long)
+                (getState().getMemory().getUsedBytes() / Math.max(MIN_PREDICTING_SHARE, Math.min(1, storedShare)));
+    }
+
+    private void addBatch(byte[] batch, boolean storeOnly) {
         long timestamp = getTimestamp(batch);
         if (timestamp <= appliedThrough) {
             return;
         }
-        if (standby) {
+        if (storeOnly) {
             getState().storeChangelog(batch, 0, batch.length);
         } else {
             getState().applyChangelog(batch, 0, batch.length);

@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas of one job on one data loop: those that the current attempt owns, and copies of others. They stay valid
@@ -15,7 +17,12 @@ import java.util.Set;
  */
 public final class ReplicaStore {
     private final Map<KeyGroupId, KeyGroupReplica> replicas = new LinkedHashMap<>();
+    private final MemoryAccount memory;
     private Set<KeyGroupId> ownedIds = new HashSet<>();
+
+    public ReplicaStore(MemoryAccount loopMemory) {
+        memory = loopMemory.createChild();
+    }
 
     /**
      * Returns the replicas that {@code memberIndex} owns, each at or behind the deployment's base epoch. It reuses what is
@@ -56,9 +63,13 @@ public final class ReplicaStore {
     }
 
     public long getMemoryBytes() {
-        return replicas.values().stream()
-                .mapToLong(replica -> replica.getState().getMemoryBytes())
-                .sum();
+        return memory.getUsedBytes();
+    }
+
+    /** Drops all replicas. The store is not used again. */
+    public void close() {
+        replicas.clear();
+        memory.close();
     }
 
     public boolean isOwned(KeyGroupId id) {
@@ -73,7 +84,7 @@ public final class ReplicaStore {
     public long estimateReplicaBytes(int stageId) {
         return (long) replicas.values().stream()
                 .filter(replica -> replica.getId().stageId() == stageId && isOwned(replica.getId()))
-                .mapToLong(replica -> replica.getState().getMemoryBytes())
+                .mapToLong(replica -> replica.getState().getMemory().getUsedBytes())
                 .average()
                 .orElse(0);
     }
@@ -91,13 +102,15 @@ public final class ReplicaStore {
 
     public void dropCopy(KeyGroupId id) {
         if (!isOwned(id)) {
-            replicas.remove(id);
+            closeReplica(replicas.remove(id));
         }
     }
 
     /** Drops every replica that is neither owned nor in {@code copyIds}. */
     public void retainCopies(Set<KeyGroupId> copyIds) {
-        replicas.keySet().removeIf(id -> !isOwned(id) && !copyIds.contains(id));
+        List.copyOf(replicas.keySet()).stream()
+                .filter(id -> !copyIds.contains(id))
+                .forEach(this::dropCopy);
     }
 
     private KeyGroupReplica resetReplica(Deployment deployment, KeyGroupId id, long position) {
@@ -109,13 +122,20 @@ public final class ReplicaStore {
 
     private KeyGroupReplica createReplica(Deployment deployment, KeyGroupId id, long position) {
         KeyGroupReplica replica = id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
-                ? new DeduplicateReplica(id, deployment.spec())
+                ? new DeduplicateReplica(id, deployment.spec(), memory)
                 : new WindowReplica(
                         id,
                         deployment.spec(),
-                        deployment.findStage(id.stageId()).historyStart());
+                        deployment.findStage(id.stageId()).historyStart(),
+                        memory);
         replica.startAt(position, deployment.attempt());
-        replicas.put(id, replica);
+        closeReplica(replicas.put(id, replica));
         return replica;
+    }
+
+    private static void closeReplica(@Nullable KeyGroupReplica replica) {
+        if (replica != null) {
+            replica.getState().getMemory().close();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowKeyGroup;
 import dev.gangway.protocol.job.JobSpec;
 
@@ -8,13 +9,13 @@ public final class WindowReplica extends KeyGroupReplica {
     private final JobSpec.Window window;
     private final WindowKeyGroup state;
 
-    WindowReplica(KeyGroupId id, JobSpec spec, long historyStart) {
+    WindowReplica(KeyGroupId id, JobSpec spec, long historyStart, MemoryAccount parentMemory) {
         super(id);
         window = spec.windows().stream()
                 .filter(candidate -> candidate.stageId() == id.stageId())
                 .findFirst()
                 .orElseThrow();
-        state = new WindowKeyGroup(spec, window, id.keyGroup(), historyStart);
+        state = new WindowKeyGroup(spec, window, id.keyGroup(), historyStart, parentMemory);
     }
 
     public JobSpec.Window getWindow() {
@@ -34,9 +35,9 @@ public final class WindowReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches(boolean standby) {
+    void followAppliedBatches(boolean storedOnly) {
         long watermark = getAppliedThrough();
-        if (standby) {
+        if (storedOnly) {
             state.followAsStandby(watermark);
         } else {
             state.followAsSuccessor(watermark);

@@ -45,7 +45,7 @@ final class DeduplicateTask {
                 .toArray();
         exceptions = new ExceptionKeyGroup[stage.keyGroupOwners().length];
         for (int keyGroup : keyGroups) {
-            exceptions[keyGroup] = new ExceptionKeyGroup(keyGroup);
+            exceptions[keyGroup] = new ExceptionKeyGroup(keyGroup, context.getMemory());
         }
         replicas = new DeduplicateReplica[exceptions.length];
         for (KeyGroupReplica replica : ownedReplicas) {
@@ -121,13 +121,6 @@ final class DeduplicateTask {
                 replicas[keyGroup].markCommitted(watermark, watermark);
             }
         }
-    }
-
-    /** The held exception rows. */
-    long getMemoryBytes() {
-        return Arrays.stream(keyGroups)
-                .mapToLong(keyGroup -> exceptions[keyGroup].getMemoryBytes())
-                .sum();
     }
 
     boolean isRestoring() {

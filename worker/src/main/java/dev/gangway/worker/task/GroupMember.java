@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
@@ -48,6 +49,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     }
 
     private final LoopServices services;
+    private final MemoryAccount memory;
     private final Deployment deployment;
     private final int memberIndex;
     private final Consumer<NodeMessage.AttemptReport> reports;
@@ -74,6 +76,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
             List<KeyGroupReplica> replicas,
             Consumer<NodeMessage.AttemptReport> reports) {
         this.services = services;
+        memory = services.memory().createChild();
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
@@ -141,6 +144,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
             appender.close();
             changelog.close();
             source.close();
+            memory.close();
         }
     }
 
@@ -158,12 +162,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         return committedWatermark;
     }
 
-    /** The memory of this attempt alone, without the replicas. */
-    public long getMemoryBytes() {
-        return deduplicate.getMemoryBytes()
-                + windows.getFeeds().stream()
-                        .mapToLong(WindowFeed::getMemoryBytes)
-                        .sum();
+    @Override
+    public MemoryAccount getMemory() {
+        return memory;
     }
 
     public MemberMetrics readMetrics(long stateBytes) {

@@ -1,9 +1,14 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.shuffle.ShuffleTransport;
 import dev.gangway.worker.log.LogClient;
 
 /** What one data loop provides to the members of all jobs. */
 public record LoopServices(
-        EventLoop loop, ShuffleTransport transport, LogClient log, Experiments experiments, long memoryLimitBytes) {}
+        EventLoop loop, ShuffleTransport transport, LogClient log, Experiments experiments, MemoryAccount memory) {
+    public long memoryLimitBytes() {
+        return memory.getLimitBytes();
+    }
+}

@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
 import dev.gangway.worker.log.EpochAppender;
@@ -13,6 +14,9 @@ interface TaskContext {
     int getMemberIndex();
 
     LoopServices getServices();
+
+    /** The memory of this attempt alone, without the replicas. */
+    MemoryAccount getMemory();
 
     Shuffle getShuffle();
 

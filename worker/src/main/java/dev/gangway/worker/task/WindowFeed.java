@@ -49,7 +49,7 @@ final class WindowFeed {
                         context.getServices().memoryLimitBytes(),
                         context.getDeployment().members().size())
                 .computeKeyGroupQueueBytes();
-        input = new WindowInput(replica.getWindow(), replica.getId().keyGroup());
+        input = new WindowInput(replica.getWindow(), replica.getId().keyGroup(), context.getMemory());
         Deployment.Stage stage =
                 context.getDeployment().findStage(replica.getId().stageId());
         BatchSink logSink = context.getAppender().createSink(stage.changelogTopicId(), currentEpoch);
@@ -57,6 +57,7 @@ final class WindowFeed {
             logSink.write(partition, batch, offset, length);
             queue.add(Arrays.copyOfRange(batch, offset, offset + length));
             queuedBytes += length;
+            context.getMemory().addBytes(length);
         };
         rows = context.getAppender().createSink(stage.outputTopicId(), currentEpoch);
         Deployment.CommittedEpoch base = context.getDeployment().base();
@@ -98,10 +99,6 @@ final class WindowFeed {
 
     boolean isRestoring() {
         return replica.getAppliedThrough() < queueStart;
-    }
-
-    long getMemoryBytes() {
-        return input.getMemoryBytes() + queuedBytes;
     }
 
     void markCommitted(Barrier barrier, long position) {
@@ -147,6 +144,7 @@ final class WindowFeed {
     private byte[] removeBatch() {
         byte[] batch = queue.remove();
         queuedBytes -= batch.length;
+        context.getMemory().addBytes(-batch.length);
         return batch;
     }
 }

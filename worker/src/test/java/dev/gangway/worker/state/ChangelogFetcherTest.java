@@ -2,6 +2,7 @@ package dev.gangway.worker.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.job.Watermarks;
@@ -25,7 +26,8 @@ class ChangelogFetcherTest {
         var base = new Deployment.CommittedEpoch(1, 10, 2_000, List.of(), List.of());
         var deployment =
                 new Deployment(1, 1, KeyGroupReplicaTest.JOB, List.of(), 1, 2, new int[1], List.of(stage), 1, base);
-        KeyGroupReplica replica = new WindowReplica(new KeyGroupId(1, 0), deployment.spec(), Watermarks.MIN);
+        KeyGroupReplica replica = new WindowReplica(
+                new KeyGroupId(1, 0), deployment.spec(), Watermarks.MIN, MemoryAccount.createUnlimited());
         List<ChangelogFetcher.Result> results = new ArrayList<>();
 
         new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 10, 2_000, results::add);

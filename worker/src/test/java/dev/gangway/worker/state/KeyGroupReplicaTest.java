@@ -2,11 +2,17 @@ package dev.gangway.worker.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.ChangelogWriter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyGroupReplicaTest {
     static final JobSpec JOB = new JobSpec(
@@ -30,9 +36,34 @@ class KeyGroupReplicaTest {
                     1, "key", List.of(500L), List.of("count"), 100, JobSpec.Emit.ON_EVENT, "counts")),
             "exceptions");
 
+    /** 10,000 distinct keys in the history take about 70 KB as batches, and 500 KB with their counts. */
+    @ParameterizedTest
+    @CsvSource({"1000000, 40000, 150000", "40000, 300000, 1000000"})
+    void copyCountsItsEntriesOnlyIfItIsTooLargeToStoreThem(long maxStoredBytes, long minBytes, long maxBytes) {
+        MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
+        WindowReplica replica = new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, memory);
+        replica.startAt(0, 1);
+        ChangelogWriter writer = new ChangelogWriter();
+        writer.start(
+                (partition, batch, offset, length) -> replica.followBatches(
+                        List.of(Arrays.copyOfRange(batch, offset, offset + length)), maxStoredBytes),
+                0);
+        Key key = new Key();
+
+        for (long index = 0; index < 40_000; index++) {
+            writer.appendEntry(index / 20, 0, key.setLong(index).getBytes(), 0, key.getLength());
+            if (index % 200 == 199) {
+                writer.finish();
+            }
+        }
+
+        assertThat(memory.getUsedBytes()).isBetween(minBytes, maxBytes);
+    }
+
     @Test
     void preloadCannotContinueFromAnEarlierEmitPosition() {
-        WindowReplica replica = new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN);
+        WindowReplica replica =
+                new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, MemoryAccount.createUnlimited());
         replica.startAt(2_000, 1);
         var base = new Deployment.CommittedEpoch(1, 10, 2_000, List.of(), List.of());
 

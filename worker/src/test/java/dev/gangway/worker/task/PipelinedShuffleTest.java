@@ -3,6 +3,7 @@ package dev.gangway.worker.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -47,9 +48,9 @@ final class PipelinedShuffleTest {
     @Test
     void downstreamTaskReceivesARecordWhileUpstreamRunsAndTheEpochIsOpen() {
         startLog();
-        ReplicaStore downstreamState = new ReplicaStore();
+        ReplicaStore downstreamState = new ReplicaStore(MemoryAccount.createUnlimited());
         GroupMember downstream = prepareMember(1, downstreamState);
-        GroupMember upstream = prepareMember(0, new ReplicaStore());
+        GroupMember upstream = prepareMember(0, new ReplicaStore(MemoryAccount.createUnlimited()));
         downstream.start();
         simulator.runFor(Duration.ofSeconds(1));
         long emptyBytes = downstreamState.getMemoryBytes();
@@ -77,7 +78,8 @@ final class PipelinedShuffleTest {
                 List.of(new ShardInfo(
                         SHARD_ID, TopicKind.INPUT, 0, List.of("log"), "log", 1, 1, List.of(), List.of()))));
         Deployment deployment = buildDeployment();
-        LoopServices services = new LoopServices(environment.loop(), transport, log, Experiments.NONE, 1 << 28);
+        LoopServices services = new LoopServices(
+                environment.loop(), transport, log, Experiments.NONE, MemoryAccount.createRoot(1 << 28));
         return new GroupMember(
                 services,
                 deployment,
