@@ -140,6 +140,7 @@ public final class BenchmarkMember {
             group.release(watermark - 2L * epochMs);
         }
         operator.flush();
+        lateReports.advance(watermark, rows);
     }
 
     private void countEvents(int stageId, long watermark) {

@@ -1,5 +1,6 @@
 package dev.gangway.benchmarks;
 
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.source.EventSink;
@@ -37,8 +38,8 @@ public class DecodingBenchmark extends CpuBenchmark {
             }
 
             @Override
-            public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row) {
-                throw new IllegalStateException(new String(row, StandardCharsets.UTF_8));
+            public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
+                throw new IllegalStateException(new String(row.toByteArray(), StandardCharsets.UTF_8));
             }
         });
     }

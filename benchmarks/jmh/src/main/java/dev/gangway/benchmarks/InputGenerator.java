@@ -42,13 +42,14 @@ final class InputGenerator {
     /** Returns the batches that are appended in {@code durationMs}, in a buffer that the next call overwrites. */
     ByteBuf generateBatches(long startMs, int durationMs) {
         batches.clear();
+        long delayMs = workload.hasOption(Option.LATE) ? 3000 : 0;
         int eventCount = durationMs * workload.eventsPerMs();
         for (int first = 0; first < eventCount; first += RECORDS_PER_BATCH) {
             long appendTimeMs = startMs + first / workload.eventsPerMs();
             MemoryRecordsBuilder builder =
                     MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffset);
             for (int index = first; index < Math.min(eventCount, first + RECORDS_PER_BATCH); index++) {
-                generateValue(appendTimeMs - random.nextInt(20));
+                generateValue(appendTimeMs - delayMs - random.nextInt(20));
                 builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
                 nextOffset++;
             }

@@ -41,6 +41,8 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         HOT_CARD,
         NO_DEDUPLICATION,
         NO_WINDOWS,
+        /** Every event is late, as when a producer is overloaded. */
+        LATE,
         /** Backfill mode, with epochs of 4 MiB. */
         BACKFILL,
         /** The member also stores as many key groups as a standby. */

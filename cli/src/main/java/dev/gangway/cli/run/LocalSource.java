@@ -3,6 +3,7 @@ package dev.gangway.cli.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.cli.topic.ValueCodec;
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.format.Key;
@@ -37,6 +38,7 @@ final class LocalSource implements RowSink, EventSink {
     private final EventSink downstream;
     private final SourceOperator source;
     private final ValueCodec codec;
+    private final ExceptionRows exceptionRows;
     private final RecordBatchWriter batchWriter = new RecordBatchWriter();
     private long eventCount;
     private long exceptionCount;
@@ -46,6 +48,7 @@ final class LocalSource implements RowSink, EventSink {
     LocalSource(JobSpec job, EventSink downstream) {
         this.job = job;
         this.downstream = downstream;
+        exceptionRows = new ExceptionRows(LocalStages.source().eventTimeField());
         source = new SourceOperator(LocalStages.createLocalJob(job, job.source().format()), this);
         codec = new ValueCodec(
                 new TopicSchema(job.source().format(), job.source().schema()));
@@ -74,7 +77,7 @@ final class LocalSource implements RowSink, EventSink {
     }
 
     private void rejectRow(long line, String detail) {
-        byte[] row = ExceptionRows.encodeRow(ExceptionRows.Reason.MALFORMED, null, Watermarks.MIN, 0, line, detail);
+        ByteWriter row = exceptionRows.encodeRow(ExceptionRows.Reason.MALFORMED, null, Watermarks.MIN, 0, line, detail);
         onException(null, Watermarks.MIN, 0, line, row);
     }
 
@@ -88,10 +91,10 @@ final class LocalSource implements RowSink, EventSink {
     }
 
     @Override
-    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row) {
+    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
         if (exceptionCount++ == 0) {
             firstException = "line " + offset + ": "
-                    + RowPrinter.parseJsonRow(row).path("detail").asText();
+                    + RowPrinter.parseJsonRow(row.toByteArray()).path("detail").asText();
         }
         downstream.onException(id, effectiveTime, partition, offset, row);
     }

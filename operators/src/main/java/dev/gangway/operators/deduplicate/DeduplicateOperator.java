@@ -20,7 +20,7 @@ import java.util.Objects;
  * entry, routes a count to each window stage, and reports the copy if it is late.
  */
 public final class DeduplicateOperator {
-    private final String eventTimeField;
+    private final ExceptionRows lateRows;
     private final boolean writesUniqueRows;
     private final WindowRouter[] windowRouters;
     private final ReleasedRecords released = new ReleasedRecords();
@@ -35,7 +35,7 @@ public final class DeduplicateOperator {
 
     /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
     public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
-        eventTimeField = job.source().eventTimeField();
+        lateRows = new ExceptionRows(job.source().eventTimeField());
         writesUniqueRows =
                 Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
         WindowRouter.Combining combining = combine ? WindowRouter.Combining.PER_SLIDE : WindowRouter.Combining.NONE;
@@ -120,8 +120,7 @@ public final class DeduplicateOperator {
 
     private void reportLateCopy(
             byte[] array, int record, long eventTime, long effectiveTime, ExceptionKeyGroup lateReports) {
-        byte[] row = ExceptionRows.encodeLateRow(
-                eventTimeField,
+        ByteWriter row = lateRows.encodeLateRow(
                 lateId.setEncoded(array, record + EventRecords.ID_OFFSET),
                 eventTime,
                 effectiveTime,

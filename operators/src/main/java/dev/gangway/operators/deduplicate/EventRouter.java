@@ -17,6 +17,7 @@ public final class EventRouter implements EventSink {
     private final JobSpec job;
     private final RecordRouter router;
     private final int windowCount;
+    private final ExceptionRows lateRows;
     private final ByteWriter record = new ByteWriter(256);
 
     /** Empty if the job has a deduplicate stage. */
@@ -25,6 +26,7 @@ public final class EventRouter implements EventSink {
     public EventRouter(JobSpec job, RecordRouter router) {
         this.job = job;
         this.router = router;
+        lateRows = new ExceptionRows(job.source().eventTimeField());
         windowCount = job.windows().size();
         // A later watermark may fall between any two effective times, so only equal ones can be combined here.
         windowRouters = job.deduplicate() != null
@@ -40,8 +42,7 @@ public final class EventRouter implements EventSink {
         if (deduplicate == null) {
             routeToWindows(event, effectiveTime);
             if (late) {
-                byte[] row = ExceptionRows.encodeLateRow(
-                        job.source().eventTimeField(), null, event.getEventTimeMs(), effectiveTime, partition, offset);
+                ByteWriter row = lateRows.encodeLateRow(null, event.getEventTimeMs(), effectiveTime, partition, offset);
                 onException(null, effectiveTime, partition, offset, row);
             }
             return;
@@ -55,7 +56,7 @@ public final class EventRouter implements EventSink {
     }
 
     @Override
-    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row) {
+    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
         int keyGroup = id == null ? partition % job.maxParallelism() : id.computeKeyGroup(job.maxParallelism());
         ExceptionRecords.encodeRecord(record, id, effectiveTime, row);
         router.route(RecordRouter.EXCEPTIONS_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());

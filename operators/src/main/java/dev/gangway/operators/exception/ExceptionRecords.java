@@ -11,13 +11,13 @@ public final class ExceptionRecords {
     private ExceptionRecords() {}
 
     /** Replaces the content of {@code record}. */
-    public static void encodeRecord(ByteWriter record, @Nullable Key id, long effectiveTime, byte[] row) {
+    public static void encodeRecord(ByteWriter record, @Nullable Key id, long effectiveTime, ByteWriter row) {
         record.clear();
         record.writeLong(effectiveTime);
         record.writeVarint(id == null ? 0 : id.getLength());
         if (id != null) {
             record.writeBytes(id.getBytes(), 0, id.getLength());
         }
-        record.writeBytes(row);
+        record.writeBytes(row.getArray(), 0, row.getLength());
     }
 }

@@ -1,16 +1,23 @@
 package dev.gangway.operators.format;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON values of the exceptions topic. */
+/**
+ * Encodes the JSON values of the exceptions topic. An overloaded producer makes every event late, so a late row is short
+ * and needs no allocation. Reusable: each call overwrites the row that the previous one returned.
+ */
 public final class ExceptionRows {
-    private static final JsonFactory JSON = new JsonFactory();
+    private static final byte[] LATE_REASON_FIELD = encodeReasonField(Reason.LATE);
+    private static final byte[] PARTITION_PREFIX = JsonText.encodeFieldPrefix(',', "partition");
+    private static final byte[] OFFSET_PREFIX = JsonText.encodeFieldPrefix(',', "offset");
+    private static final byte[] WATERMARK_PREFIX = JsonText.encodeFieldPrefix(',', "watermark");
+    private static final byte[] ID_PREFIX = JsonText.encodeFieldPrefix(',', "event_id");
+    private static final byte[] DETAIL_PREFIX = JsonText.encodeFieldPrefix(',', "detail");
+    private static final byte[] NULL = "null".getBytes(US_ASCII);
+    private static final byte[] LATE_DETAIL_SUFFIX = JsonText.escapeText(" ms late");
 
     public enum Reason {
         MALFORMED,
@@ -19,32 +26,56 @@ public final class ExceptionRows {
         LATE
     }
 
-    private ExceptionRows() {}
+    private final ByteWriter row = new ByteWriter(256);
+    private final byte[] lateDetailPrefix;
+
+    public ExceptionRows(String eventTimeField) {
+        lateDetailPrefix = JsonText.escapeText(eventTimeField + " is ");
+    }
 
     /** The row of a late event, whose effective time is {@code watermark}. */
-    public static byte[] encodeLateRow(
-            String eventTimeField, @Nullable Key id, long eventTimeMs, long watermark, int partition, long offset) {
-        String detail = eventTimeField + "=" + eventTimeMs + " is " + (watermark - eventTimeMs)
-                + " ms behind the watermark; only windows that were still open count it";
-        return encodeRow(Reason.LATE, id, watermark, partition, offset, detail);
+    public ByteWriter encodeLateRow(@Nullable Key id, long eventTimeMs, long watermark, int partition, long offset) {
+        beginRow(LATE_REASON_FIELD, id, watermark, partition, offset);
+        row.writeBytes(lateDetailPrefix);
+        row.writeDecimal(watermark - eventTimeMs);
+        return endRow(LATE_DETAIL_SUFFIX);
     }
 
     /** {@code detail} must not contain a window key or any other input text. */
-    public static byte[] encodeRow(
+    public ByteWriter encodeRow(
             Reason reason, @Nullable Key id, long watermark, int partition, long offset, String detail) {
-        ByteArrayOutputStream row = new ByteArrayOutputStream(256);
-        try (JsonGenerator json = JSON.createGenerator(row)) {
-            json.writeStartObject();
-            json.writeStringField("reason", reason.name().toLowerCase(Locale.ROOT));
-            json.writeNumberField("partition", partition);
-            json.writeNumberField("offset", offset);
-            json.writeNumberField("watermark", watermark);
-            json.writeStringField("event_id", id == null ? null : id.formatText());
-            json.writeStringField("detail", detail);
-            json.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        beginRow(encodeReasonField(reason), id, watermark, partition, offset);
+        return endRow(JsonText.escapeText(detail));
+    }
+
+    private static byte[] encodeReasonField(Reason reason) {
+        return ("{\"reason\":\"" + reason.name().toLowerCase(Locale.ROOT) + '"').getBytes(US_ASCII);
+    }
+
+    /** Writes everything up to the opening quote of the detail. */
+    private void beginRow(byte[] reasonField, @Nullable Key id, long watermark, int partition, long offset) {
+        row.clear();
+        row.writeBytes(reasonField);
+        row.writeBytes(PARTITION_PREFIX);
+        row.writeDecimal(partition);
+        row.writeBytes(OFFSET_PREFIX);
+        row.writeDecimal(offset);
+        row.writeBytes(WATERMARK_PREFIX);
+        row.writeDecimal(watermark);
+        row.writeBytes(ID_PREFIX);
+        if (id == null) {
+            row.writeBytes(NULL);
+        } else {
+            JsonText.writeString(id, row);
         }
-        return row.toByteArray();
+        row.writeBytes(DETAIL_PREFIX);
+        row.writeByte('"');
+    }
+
+    private ByteWriter endRow(byte[] detailSuffix) {
+        row.writeBytes(detailSuffix);
+        row.writeByte('"');
+        row.writeByte('}');
+        return row;
     }
 }

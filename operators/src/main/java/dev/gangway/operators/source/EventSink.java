@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.Key;
 import org.jspecify.annotations.Nullable;
@@ -16,5 +17,5 @@ public interface EventSink {
      * @param effectiveTime the partition's watermark at the record
      * @param row the JSON value for the exceptions topic
      */
-    void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row);
+    void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row);
 }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.EventDecoder;
 import dev.gangway.operators.format.ExceptionRows;
@@ -21,6 +22,7 @@ final class RecordClassifier {
     private final EventDecoder decoder;
     private final EventSink sink;
     private final TimeDetails timeDetails;
+    private final ExceptionRows exceptionRows;
     private final long maxClockSkewMs;
     private final long expiryMs;
     private final Map<Reason, Long> exceptionCounts = new EnumMap<>(Reason.class);
@@ -29,6 +31,7 @@ final class RecordClassifier {
 
     RecordClassifier(JobSpec job, EventSink sink) {
         this.sink = sink;
+        exceptionRows = new ExceptionRows(job.source().eventTimeField());
         decoder = EventDecoder.create(job);
         timeDetails = new TimeDetails(job);
         maxClockSkewMs = job.source().maxClockSkewMs();
@@ -105,8 +108,8 @@ final class RecordClassifier {
 
     private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
         long watermark = state.watermark.getWatermark();
-        byte[] row = ExceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
-        if (state.admitRecord(watermark, row.length)) {
+        ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
+        if (state.admitRecord(watermark, row.getLength())) {
             exceptionCounts.merge(reason, 1L, Long::sum);
             sink.onException(id, watermark, state.partition, offset, row);
         }

@@ -4,60 +4,60 @@ import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 
 /**
- * The log positions of counted late entries, by the start of their event time's slide. The log is ordered by effective
+ * The record addresses of counted late entries, by the start of their event time's slide. The log is ordered by effective
  * time, but a late event leaves a window by its event time.
  */
 final class LateEntryIndex {
     /** A list, its tree node and its boxed key. */
     private static final int LIST_OVERHEAD_BYTES = 104;
 
-    /** Positions in increasing order. */
-    private static final class PositionList {
-        long[] positions = new long[1];
+    /** Addresses in the order of their entries in the log. */
+    private static final class AddressList {
+        int[] addresses = new int[2];
         int length;
 
         long getMemoryBytes() {
-            return LIST_OVERHEAD_BYTES + (long) positions.length * Long.BYTES;
+            return LIST_OVERHEAD_BYTES + (long) addresses.length * Integer.BYTES;
         }
     }
 
-    private final TreeMap<Long, PositionList> listsByEventTime = new TreeMap<>();
+    private final CountRecords records;
     private final MemoryAccount memory;
+    private final TreeMap<Long, AddressList> listsByEventTime = new TreeMap<>();
 
-    LateEntryIndex(MemoryAccount memory) {
+    LateEntryIndex(CountRecords records, MemoryAccount memory) {
+        this.records = records;
         this.memory = memory;
     }
 
-    void addEntry(long eventTime, long position) {
-        PositionList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new PositionList());
-        long previousBytes = list.length == 0 ? 0 : list.getMemoryBytes();
-        if (list.length == list.positions.length) {
-            list.positions = Arrays.copyOf(list.positions, 2 * list.length);
+    void addEntry(long eventTime, int address) {
+        AddressList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new AddressList());
+        if (list.length == 0) {
+            memory.addBytes(list.getMemoryBytes());
+        } else if (list.length == list.addresses.length) {
+            list.addresses = Arrays.copyOf(list.addresses, 2 * list.length);
+            memory.addBytes((long) list.length * Integer.BYTES);
         }
-        list.positions[list.length++] = position;
-        memory.addBytes(list.getMemoryBytes() - previousBytes);
+        list.addresses[list.length++] = address;
     }
 
-    /** Removes the entries of {@code eventTime} at or after {@code position}. */
-    void removeEntriesFrom(long eventTime, long position) {
-        PositionList list = listsByEventTime.get(eventTime);
+    /** Removes the newest entry of {@code eventTime}. A rewind calls it once for each of the log's last late entries. */
+    void removeLastEntry(long eventTime) {
+        AddressList list = listsByEventTime.get(eventTime);
         if (list == null) {
-            return;
+            throw new IllegalStateException("no late entry has eventTime=" + eventTime);
         }
-        while (list.length > 0 && list.positions[list.length - 1] >= position) {
-            list.length--;
-        }
-        if (list.length == 0) {
-            removeList(eventTime);
+        if (--list.length == 0) {
+            listsByEventTime.remove(eventTime);
+            memory.addBytes(-list.getMemoryBytes());
         }
     }
 
     void removeEntriesBefore(long eventTime) {
         while (!listsByEventTime.isEmpty() && listsByEventTime.firstKey() < eventTime) {
-            removeList(listsByEventTime.firstKey());
+            memory.addBytes(-listsByEventTime.pollFirstEntry().getValue().getMemoryBytes());
         }
     }
 
@@ -67,17 +67,15 @@ final class LateEntryIndex {
         return eventTime == null ? EntryCursor.END_TIME : eventTime;
     }
 
-    /** Visits the positions of the entries with an event time in {@code [fromTime, toTime)}. */
-    void visitPositions(long fromTime, long toTime, LongConsumer visitor) {
-        for (PositionList list : listsByEventTime.subMap(fromTime, toTime).values()) {
+    /** Adds {@code delta} to a count for each entry with an event time in {@code [fromTime, toTime)}; returns their number. */
+    long addToCounts(long fromTime, long toTime, int sizeIndex, int delta) {
+        long entryCount = 0;
+        for (AddressList list : listsByEventTime.subMap(fromTime, toTime).values()) {
             for (int index = 0; index < list.length; index++) {
-                visitor.accept(list.positions[index]);
+                records.addCount(list.addresses[index], sizeIndex, delta);
             }
+            entryCount += list.length;
         }
-    }
-
-    private void removeList(long eventTime) {
-        PositionList list = listsByEventTime.remove(eventTime);
-        memory.addBytes(list == null ? 0 : -list.getMemoryBytes());
+        return entryCount;
     }
 }

@@ -17,7 +17,7 @@ final class SlidingWindow {
     private final int largestSizeIndex;
     private final WindowLog.Cursor addCursor;
     private final WindowLog.Cursor[] expiryCursors;
-    private final WindowLog.Cursor lateCursor;
+
     private final LateEntryIndex lateEntries;
 
     /** For each size, the lowest event time of a late entry that it counts. */
@@ -42,7 +42,7 @@ final class SlidingWindow {
         this.largestSizeIndex = largestSizeIndex;
         this.windowEnd = windowEnd;
         addCursor = log.createCursor();
-        lateCursor = log.createCursor();
+
         expiryCursors = new WindowLog.Cursor[sizesMs.length];
         Arrays.setAll(expiryCursors, unused -> log.createCursor());
         earliestLateTimes = new long[sizesMs.length];
@@ -118,7 +118,7 @@ final class SlidingWindow {
             long windowStart = windowEnd - sizesMs[sizeIndex];
             expireOnTimeEntries(sizeIndex, targetEnd - sizesMs[sizeIndex], scratch.batch.prefetchAddresses);
             if (earliestLateTimes[sizeIndex] < windowStart) {
-                updateLateEntries(earliestLateTimes[sizeIndex], windowStart, sizeIndex, -1);
+                work += lateEntries.addToCounts(earliestLateTimes[sizeIndex], windowStart, sizeIndex, -1);
                 earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
             }
         }
@@ -144,7 +144,7 @@ final class SlidingWindow {
                 }
             }
             if (Increments.isLate(increment)) {
-                lateEntries.removeEntriesFrom(eventTime, addCursor.getPosition());
+                lateEntries.removeLastEntry(eventTime);
             }
         }
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
@@ -154,7 +154,7 @@ final class SlidingWindow {
             for (cursor.seekTime(newStart); cursor.getTime() < Math.min(oldStart, newWindowEnd); cursor.moveToNext()) {
                 records.addCount(cursor.getAddress(), sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()));
             }
-            updateLateEntries(newStart, oldStart, sizeIndex, 1);
+            work += lateEntries.addToCounts(newStart, oldStart, sizeIndex, 1);
         }
         windowEnd = newWindowEnd;
         seekCursors();
@@ -196,20 +196,12 @@ final class SlidingWindow {
 
     private void addLateEntry() {
         long eventTime = addCursor.getTime() - Increments.getLatenessMs(addCursor.getIncrement());
-        lateEntries.addEntry(eventTime, addCursor.getPosition());
+        lateEntries.addEntry(eventTime, addCursor.getAddress());
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
                 records.addCount(addCursor.getAddress(), sizeIndex, 1);
                 earliestLateTimes[sizeIndex] = Math.min(earliestLateTimes[sizeIndex], eventTime);
             }
         }
-    }
-
-    private void updateLateEntries(long fromTime, long toTime, int sizeIndex, int delta) {
-        lateEntries.visitPositions(fromTime, toTime, position -> {
-            lateCursor.seekPosition(position);
-            records.addCount(lateCursor.getAddress(), sizeIndex, delta);
-            work++;
-        });
     }
 }

@@ -75,7 +75,12 @@ public final class WindowKeyGroup implements KeyGroupState {
         records = new CountRecords(sizesMs.length, memory);
         keys = new KeyIndex(records, memory);
         slidingWindow = new SlidingWindow(
-                log, records, new LateEntryIndex(memory), sizesMs, largestSizeIndex, slide.findStart(Watermarks.MIN));
+                log,
+                records,
+                new LateEntryIndex(records, memory),
+                sizesMs,
+                largestSizeIndex,
+                slide.findStart(Watermarks.MIN));
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
     }
 

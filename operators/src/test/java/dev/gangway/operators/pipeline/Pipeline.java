@@ -9,6 +9,7 @@ import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
 import dev.gangway.operators.deduplicate.DeduplicateOperator;
 import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.state.MemoryAccount;
@@ -70,8 +71,14 @@ final class Pipeline implements RecordRouter {
 
     void sendEvent(Event event) {
         if (event.malformed()) {
-            byte[] row = ExceptionRows.encodeRow(
-                    ExceptionRows.Reason.MALFORMED, null, event.effectiveTime(), event.partition(), event.offset(), "");
+            ByteWriter row = new ExceptionRows("time")
+                    .encodeRow(
+                            ExceptionRows.Reason.MALFORMED,
+                            null,
+                            event.effectiveTime(),
+                            event.partition(),
+                            event.offset(),
+                            "");
             eventRouter.onException(null, event.effectiveTime(), event.partition(), event.offset(), row);
             return;
         }

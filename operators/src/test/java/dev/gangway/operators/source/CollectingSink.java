@@ -2,6 +2,7 @@ package dev.gangway.operators.source;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.Key;
 import java.io.IOException;
@@ -30,9 +31,9 @@ final class CollectingSink implements EventSink {
     }
 
     @Override
-    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row) {
+    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
         try {
-            JsonNode json = JSON.readTree(row);
+            JsonNode json = JSON.readTree(row.toByteArray());
             results.add(new Result(
                     json.get("offset").asLong(),
                     json.get("reason").asText(),

@@ -175,8 +175,8 @@ public final class SourceBenchmark {
         }
 
         @Override
-        public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, byte[] row) {
-            throw new IllegalStateException(new String(row, UTF_8));
+        public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
+            throw new IllegalStateException(new String(row.toByteArray(), UTF_8));
         }
     }
 }

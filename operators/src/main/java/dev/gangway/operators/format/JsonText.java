@@ -1,0 +1,46 @@
+package dev.gangway.operators.format;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+
+/** The parts of the JSON rows. A generator would cost several times as much as the rest of an event. */
+final class JsonText {
+    private JsonText() {}
+
+    /** The separator, the quoted name and the colon. */
+    static byte[] encodeFieldPrefix(char separator, String name) {
+        ByteWriter prefix = new ByteWriter(32);
+        prefix.writeByte(separator);
+        prefix.writeByte('"');
+        prefix.writeBytes(escapeText(name));
+        prefix.writeByte('"');
+        prefix.writeByte(':');
+        return prefix.toByteArray();
+    }
+
+    /** The UTF-8 content of a JSON string, without its quotes. */
+    static byte[] escapeText(String text) {
+        return JsonStringEncoder.getInstance().quoteAsUTF8(text);
+    }
+
+    /** Writes the text form of {@code key} as a JSON string. */
+    static void writeString(Key key, ByteWriter row) {
+        row.writeByte('"');
+        int start = row.getLength();
+        key.writeText(row);
+        if (needsEscaping(row.getArray(), start, row.getLength())) {
+            row.truncate(start);
+            row.writeBytes(escapeText(key.formatText()));
+        }
+        row.writeByte('"');
+    }
+
+    private static boolean needsEscaping(byte[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            int next = text[index] & 0xFF;
+            if (next < ' ' || next == '"' || next == '\\') {
+                return true;
+            }
+        }
+        return false;
+    }
+}
