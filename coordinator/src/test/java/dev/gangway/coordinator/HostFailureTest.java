@@ -40,7 +40,7 @@ class HostFailureTest {
     void partitionedHostCausesOneRestartThatAvoidsItsSpareWorker() {
         startJob();
         FIRST_HOST_IDS.forEach(id -> cluster.simulator.getNetwork().isolate(cluster.getHost(id)));
-        assertOneRestartWithoutFirstHost(0.9);
+        assertOneRestartWithoutFirstHost(1.1);
     }
 
     @Test

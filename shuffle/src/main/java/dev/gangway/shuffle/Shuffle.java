@@ -75,6 +75,18 @@ public final class Shuffle {
         return new int[0];
     }
 
+    /** The hops of all rounds that precede the earliest one in which this member lacks a barrier of {@code epoch}. */
+    public int countCompleteHops(long epoch) {
+        int hopCount = 0;
+        for (ShuffleRound round : rounds) {
+            hopCount += round.countCompleteHops(epoch);
+            if (!round.hasBarrier(epoch)) {
+                break;
+            }
+        }
+        return hopCount;
+    }
+
     /** Drops the queued frames and all later ones. The connections stay open for the next attempt. */
     public void close() {
         transport.removeShuffle(config.attempt());

@@ -95,6 +95,12 @@ final class ShuffleRound {
                 .toArray();
     }
 
+    int countCompleteHops(long epoch) {
+        return (int) Arrays.stream(inbound)
+                .takeWhile(hop -> hop.getBarriers().listMissingSenders(epoch).length == 0)
+                .count();
+    }
+
     void receiveCredit(int hop, int sender, int byteCount) {
         outbound[hop].addCredit(sender, byteCount);
         for (int earlierHop = GATHER_HOP; earlierHop < hop; earlierHop++) {

@@ -78,7 +78,7 @@ final class ClusterSimulation {
         Duration maxLatency = Duration.ofMillis(Choices.chooseInt(simulator.getRandom(), 1, 4, 8, 8, 12));
         simulator.getNetwork().setLatency(maxLatency.dividedBy(4), maxLatency);
         simulator.getNetwork().setSocketBufferBytes(Choices.chooseInt(simulator.getRandom(), 4 << 10, 1 << 20));
-        cluster = new SimulatedCluster(simulator, scenario.cluster());
+        cluster = new SimulatedCluster(simulator, scenario.cluster(), simulator.getSeed() % 3 == 0 ? 2 : 1);
         operator = new OperatorActions(cluster, scenario);
         visibility = new VisibilityCheck(cluster);
         monitor = new StatusMonitor(cluster, scenario, visibility::observeStatus);

@@ -29,6 +29,7 @@ final class ProgressProbe {
                             member.epoch(),
                             stalledMs,
                             List.of(),
+                            member.shuffleStep(),
                             member.restoring(),
                             null))
                     .toList();

@@ -1,8 +1,6 @@
 package dev.gangway.coordinator.execution;
 
 import dev.gangway.coordinator.metadata.TaskGroup;
-import dev.gangway.protocol.control.NodeMessage.MemberProgress;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,20 +19,22 @@ final class SlowWorkerDetector {
     private static final double SATURATED_BUSY_RATIO = 0.8;
 
     private final AttemptDriver driver;
+    private final MemberWaits waits;
     private final List<TaskGroup.Member> members;
     private VoteCounter votes = new VoteCounter();
     private int voteCount;
     private int sampleCount;
 
-    SlowWorkerDetector(AttemptDriver driver) {
+    SlowWorkerDetector(AttemptDriver driver, MemberWaits waits) {
+        this.waits = waits;
         this.driver = driver;
         members = driver.getGroup().members();
     }
 
     /** Returns the slow worker, if there is one, at every {@link #SAMPLE_COUNT}th call. */
     @Nullable
-    String addSample(boolean commitsAreSlow, Collection<MemberProgress> progress) {
-        String suspect = commitsAreSlow ? findBottleneck(progress) : null;
+    String addSample(boolean commitsAreSlow) {
+        String suspect = commitsAreSlow ? findBottleneck() : null;
         if (suspect != null) {
             votes.addVotes(suspect, 1);
             voteCount++;
@@ -51,7 +51,7 @@ final class SlowWorkerDetector {
         return outlier ? leader : null;
     }
 
-    private @Nullable String findBottleneck(Collection<MemberProgress> progress) {
+    private @Nullable String findBottleneck() {
         AttemptMetrics metrics = driver.getMetrics();
         List<Integer> indexes = IntStream.range(0, members.size())
                 .boxed()
@@ -70,20 +70,7 @@ final class SlowWorkerDetector {
                 .map(index -> members.get(index).workerId())
                 .distinct()
                 .toList();
-        return unfinished.size() == 1 ? unfinished.get(0) : findMostAwaitedWorker(progress);
-    }
-
-    /** What a slow worker says about itself is out of date, so only the others' waits identify it. */
-    private @Nullable String findMostAwaitedWorker(Collection<MemberProgress> progress) {
-        VoteCounter awaited = new VoteCounter();
-        for (MemberProgress member : progress) {
-            if (member.stalledMs() >= MIN_WAIT_MS) {
-                member.waitingFor()
-                        .forEach(nodeId -> awaited.addVotes(
-                                nodeId, 1.0 / member.waitingFor().size()));
-            }
-        }
-        String nodeId = awaited.findMostVotedNode();
-        return driver.getWorkerIds().contains(nodeId) ? nodeId : null;
+        // What a slow worker says about itself is out of date, so only the others' waits identify it.
+        return unfinished.size() == 1 ? unfinished.get(0) : waits.findMostAwaitedWorker(MIN_WAIT_MS);
     }
 }

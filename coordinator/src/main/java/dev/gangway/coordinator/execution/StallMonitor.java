@@ -11,10 +11,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage.MemberProgress;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the live node that blocks or slows an attempt, from what its members say they wait for.
  *
  * <p>Every member soon waits for a blocked one, so the cause is a member that waits for nobody, or else the worker that
- * the most members wait for. Nothing is blamed while the log or this coordinator is the cause. Only an outlier
+ * the earliest waits are for. Nothing is blamed while the log or this coordinator is the cause. Only an outlier
  * is blamed: on overloaded hosts all timeouts grow with the delays that the attempt has recently survived.
  */
 final class StallMonitor {
@@ -43,15 +40,12 @@ final class StallMonitor {
     /** Above two consecutive retransmission timeouts of TCP and one epoch. */
     private static final long BROKEN_LINK_TIMEOUT_MS = 1_000;
 
-    private static final long MAX_PROGRESS_AGE_MS = 400;
-
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
     private final AttemptDriver driver;
-    private final Map<Integer, MemberProgress> progressByMember = new TreeMap<>();
-    private final long[] progressTimesMs;
+    private final MemberWaits waits;
     private final SlowWorkerDetector slowWorkers;
     private final BrokenLinkDetector brokenLinks;
     private final long firstEpoch;
@@ -66,9 +60,9 @@ final class StallMonitor {
         this.membership = membership;
         this.driver = driver;
         health = new ShardHealth(membership);
-        progressTimesMs = new long[driver.getGroup().members().size()];
-        slowWorkers = new SlowWorkerDetector(driver);
-        brokenLinks = new BrokenLinkDetector(membership, driver);
+        waits = new MemberWaits(clock, driver);
+        slowWorkers = new SlowWorkerDetector(driver, waits);
+        brokenLinks = new BrokenLinkDetector(membership, waits);
         firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
         completeEpoch = driver.getCollector().getCompleteEpoch();
         lastProgressMs = clock.getTimeMs();
@@ -77,14 +71,11 @@ final class StallMonitor {
     }
 
     void recordProgress(MemberProgress progress) {
-        progressByMember.put(progress.memberIndex(), progress);
-        progressTimesMs[progress.memberIndex()] = clock.getTimeMs();
+        waits.recordProgress(progress);
     }
 
     long countRestoringMembers() {
-        return progressByMember.values().stream()
-                .filter(MemberProgress::restoring)
-                .count();
+        return waits.getProgress().stream().filter(MemberProgress::restoring).count();
     }
 
     /** Excludes a node that blocks or slows the attempt. Returns a failure if the attempt must restart for that. */
@@ -117,9 +108,7 @@ final class StallMonitor {
             lastRestoreProgressMs = nowMs;
         }
         long stallMs = nowMs - Math.max(Math.max(lastProgressMs, lastRestoreProgressMs), logHealthySinceMs);
-        boolean progressIsRecent =
-                Arrays.stream(progressTimesMs).allMatch(timeMs -> nowMs - timeMs <= MAX_PROGRESS_AGE_MS);
-        brokenLinks.addSample(stallMs > 0 && progressIsRecent ? progressByMember : Map.of());
+        brokenLinks.addSample(stallMs > 0);
         String host = stallMs >= findBrokenLinkTimeoutMs() ? brokenLinks.findAffectedHost() : null;
         if (host != null) {
             String cause = "cannot exchange frames with another host";
@@ -127,7 +116,8 @@ final class StallMonitor {
             return new AttemptFailure(null, "host " + host + " " + cause, false);
         }
         if (stallMs >= findStallTimeoutMs()) {
-            String workerId = findBlockingWorker();
+            String hungId = waits.findHungWorker();
+            String workerId = hungId != null ? hungId : waits.findMostAwaitedWorker(0);
             return workerId == null
                     ? null
                     : excludeWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
@@ -148,7 +138,7 @@ final class StallMonitor {
     }
 
     private boolean isRestoreAdvancing() {
-        return progressByMember.values().stream()
+        return waits.getProgress().stream()
                 .anyMatch(progress -> progress.restoring() && progress.stalledMs() < STALL_TIMEOUT_MS);
     }
 
@@ -167,7 +157,7 @@ final class StallMonitor {
     }
 
     private List<MemberProgress> listLogWaiters(long minWaitMs) {
-        return progressByMember.values().stream()
+        return waits.getProgress().stream()
                 .filter(progress -> progress.stalledMs() >= minWaitMs
                         && progress.waitingFor().stream().anyMatch(this::isLogNode))
                 .toList();
@@ -193,7 +183,7 @@ final class StallMonitor {
         for (MemberProgress progress : waiting) {
             progress.waitingFor().stream().filter(this::isLogNode).forEach(nodeId -> {
                 logNodes.addVotes(nodeId, 1);
-                workers.addVotes(getWorkerId(progress.memberIndex()), 1);
+                workers.addVotes(waits.getWorkerId(progress.memberIndex()), 1);
             });
         }
         logHealthySinceMs = clock.getTimeMs();
@@ -213,30 +203,9 @@ final class StallMonitor {
         return null;
     }
 
-    private @Nullable String findBlockingWorker() {
-        VoteCounter hung = new VoteCounter();
-        VoteCounter awaited = new VoteCounter();
-        for (int member = 0; member < driver.getGroup().members().size(); member++) {
-            if (driver.getCollector().isAhead(member)) {
-                continue;
-            }
-            MemberProgress progress = progressByMember.get(member);
-            if (progress == null || progress.waitingFor().isEmpty()) {
-                hung.addVotes(getWorkerId(member), 1 + (progress == null ? 0 : (double) progress.stalledMs()));
-                continue;
-            }
-            for (String nodeId : progress.waitingFor()) {
-                if (driver.getWorkerIds().contains(nodeId)) {
-                    awaited.addVotes(nodeId, 1.0 / progress.waitingFor().size());
-                }
-            }
-        }
-        return hung.countNodes() > 0 ? hung.findMostVotedNode() : awaited.findMostVotedNode();
-    }
-
     /** Excludes a worker that is the bottleneck for 10 s. The scheduler then moves its tasks in a planned move. */
     private void sampleBottleneck(boolean commitsAreSlow) {
-        String workerId = slowWorkers.addSample(commitsAreSlow, progressByMember.values());
+        String workerId = slowWorkers.addSample(commitsAreSlow);
         // If a worker is already excluded and another is slow, the work is more likely the cause than the workers.
         if (workerId != null && membership.countExcluded(membership.getWorkers()) == 0) {
             membership.getExclusions().recordFault(workerId, Exclusions.Fault.SLOW, "was slow for 10 s");
@@ -266,9 +235,5 @@ final class StallMonitor {
 
     private boolean isLogNode(String nodeId) {
         return store.getCommitted().findLogNode(nodeId) != null;
-    }
-
-    private String getWorkerId(int memberIndex) {
-        return driver.getGroup().members().get(memberIndex).workerId();
     }
 }

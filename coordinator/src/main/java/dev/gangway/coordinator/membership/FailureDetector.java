@@ -61,8 +61,7 @@ final class FailureDetector {
 
     /**
      * Returns the live sessions that have timed out. If there is one, the result includes the sessions that are about to
-     * time out, and the idle ones of a host whose busy ones are all silent. So a host or a partition causes one restart,
-     * and that restart deploys to none of its workers.
+     * time out, so that a host or a partition causes one restart rather than one for each node.
      */
     List<Session> findSilentSessions(Collection<Session> sessions) {
         long nowMs = clock.getTimeMs();
@@ -81,27 +80,7 @@ final class FailureDetector {
                 anyTimedOut |= silenceMs >= timeoutMs;
             }
         }
-        if (!anyTimedOut) {
-            return List.of();
-        }
-        silent.addAll(findIdleNeighbors(silent, sessions, nowMs));
-        return silent;
-    }
-
-    private static List<Session> findIdleNeighbors(List<Session> silent, Collection<Session> sessions, long nowMs) {
-        List<String> silentHosts = new ArrayList<>(
-                silent.stream().filter(Session::isBusy).map(Session::getHost).toList());
-        List<Session> others = sessions.stream()
-                .filter(session -> session.isAlive() && !silent.contains(session))
-                .toList();
-        for (Session session : others) {
-            if (session.isBusy() || 2 * session.getLiveness().measureSilenceMs(nowMs) < BASE_TIMEOUT_MS) {
-                silentHosts.removeIf(session.getHost()::equals);
-            }
-        }
-        return others.stream()
-                .filter(session -> silentHosts.contains(session.getHost()))
-                .toList();
+        return anyTimedOut ? silent : List.of();
     }
 
     private long findGapQuantileMs(double quantile) {

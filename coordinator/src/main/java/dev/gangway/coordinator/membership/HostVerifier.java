@@ -9,8 +9,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Probes the other workers of a host on which one has ended. The kernel closes the sockets of killed processes only after
- * it has freed their memory, so they close far apart, and a restart for each would deploy to workers that are already dead.
+ * Probes the other workers of a host on which one was lost, so that the restart deploys to no worker that is already dead.
+ * Otherwise they would be lost one by one: the kernel closes the sockets of a killed process only after it has freed its
+ * memory, and a worker that is idle or warming up has a longer silence timeout.
  *
  * <p>A verification ends when every worker has answered or closed its connection, or at a timeout. If none has answered by
  * then, all are lost.

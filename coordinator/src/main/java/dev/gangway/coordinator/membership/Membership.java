@@ -74,7 +74,7 @@ public final class Membership {
         exclusions = new Exclusions(clock, store, this::isLagging);
         delays = new DelayMonitor(clock, workers.values(), logNodes.values(), exclusions::isExcluded);
         hostVerifier = new HostVerifier(clock, detector, lost -> {
-            declareLost(lost, "did not answer after another worker of its host had ended");
+            declareLost(lost, "did not answer after another worker of its host was lost");
             listener.onHostVerified();
         });
         Metadata metadata = store.getCommitted();
@@ -290,10 +290,16 @@ public final class Membership {
             awaitedNodeIds.add(session.getNodeId());
             graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
         } else {
-            if (session instanceof WorkerSession && !verified) {
-                hostVerifier.verifyHost(session.getHost(), listLiveWorkers(session.getHost()));
+            if (!verified) {
+                verifyHost(session);
             }
             listener.onLoss(List.of(session.getNodeId()), "closed its connection");
+        }
+    }
+
+    private void verifyHost(Session lost) {
+        if (lost instanceof WorkerSession && !hostVerifier.isVerifying(lost.getHost())) {
+            hostVerifier.verifyHost(lost.getHost(), listLiveWorkers(lost.getHost()));
         }
     }
 
@@ -322,6 +328,7 @@ public final class Membership {
                     silent,
                     "was silent for at least "
                             + detector.getTimeoutMs(silent.get(0).getHost()) + " ms");
+            silent.forEach(this::verifyHost);
         }
         if (!overdue.isEmpty()) {
             awaitedNodeIds.clear();

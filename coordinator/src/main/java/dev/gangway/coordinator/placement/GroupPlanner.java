@@ -131,8 +131,10 @@ public final class GroupPlanner {
                 }
             }
         }
-        PreviousGroup previous = new PreviousGroup(draft.job(), List.copyOf(taskCountsByMember.keySet()));
-        List<TaskGroup.Member> members = previous.getOrderedMembers();
+        // In host order each host keeps its cell of the shuffle, and with it its connections, whatever happens to the
+        // others.
+        List<TaskGroup.Member> members = List.copyOf(taskCountsByMember.keySet());
+        PreviousGroup previous = new PreviousGroup(draft.job(), members);
         StandbyAssigner standbyAssigner = new StandbyAssigner(members.stream()
                 .map(member -> workers.get(requireNonNull(workerIndexes.get(member.workerId()))))
                 .toList());

@@ -119,32 +119,47 @@ class GroupPlannerTest {
     }
 
     @Test
-    void standbysOnOtherHostsTakeOverALostHostAndSurvivorsKeepTheirCopiesAndIndexes() {
+    void standbysOnOtherHostsTakeOverALostHostAndSurvivorsKeepTheirCopies() {
         List<WorkerSlots> workers = createWorkers(160, index -> 4, 1);
         TaskGroup before = planGroup(workers.subList(0, 150), 150, 600, null, Goal.BALANCE);
         TaskGroup after = planGroup(workers.subList(10, 160), 150, 600, before, Goal.FAST_RESTORE);
 
-        assertThat(after.members().subList(10, 150)).isEqualTo(before.members().subList(10, 150));
+        assertThat(after.members())
+                .extracting(TaskGroup.Member::workerId)
+                .containsExactlyElementsOf(workers.subList(10, 160).stream()
+                        .sorted(WorkerSlots.HOST_ORDER)
+                        .map(WorkerSlots::id)
+                        .toList());
         for (int stageId = 0; stageId < 3; stageId++) {
-            TaskGroup.Stage oldStage = before.findStage(stageId);
-            TaskGroup.Stage newStage = after.findStage(stageId);
-            assertThat(newStage.owners().subList(0, 40))
-                    .isEqualTo(oldStage.standbys().subList(0, 40));
+            List<Integer> oldOwners =
+                    listWorkerNumbers(before, before.findStage(stageId).owners());
+            List<Integer> oldStandbys =
+                    listWorkerNumbers(before, before.findStage(stageId).standbys());
+            List<Integer> newOwners =
+                    listWorkerNumbers(after, after.findStage(stageId).owners());
+            List<Integer> newStandbys =
+                    listWorkerNumbers(after, after.findStage(stageId).standbys());
+            assertThat(newOwners.subList(0, 40)).isEqualTo(oldStandbys.subList(0, 40));
             for (int keyGroup = 0; keyGroup < 600; keyGroup++) {
-                int standby = oldStage.standbys().get(keyGroup);
-                assertThat(standby / 10).isNotEqualTo(oldStage.owners().get(keyGroup) / 10);
-                assertThat(newStage.standbys().get(keyGroup) / 10)
-                        .isNotEqualTo(newStage.owners().get(keyGroup) / 10);
-                assertThat(Collections.frequency(oldStage.standbys(), standby)).isLessThanOrEqualTo(5);
-                assertThat(Collections.frequency(newStage.owners(), standby)).isLessThanOrEqualTo(6);
+                int standby = oldStandbys.get(keyGroup);
+                assertThat(standby / 10).isNotEqualTo(oldOwners.get(keyGroup) / 10);
+                assertThat(newStandbys.get(keyGroup) / 10).isNotEqualTo(newOwners.get(keyGroup) / 10);
+                assertThat(Collections.frequency(oldStandbys, standby)).isLessThanOrEqualTo(5);
+                assertThat(Collections.frequency(newOwners, standby)).isLessThanOrEqualTo(6);
             }
             assertThat(IntStream.range(40, 600)
-                            .filter(keyGroup -> oldStage.standbys().get(keyGroup) >= 10
-                                    && !oldStage.standbys()
-                                            .get(keyGroup)
-                                            .equals(newStage.standbys().get(keyGroup))))
+                            .filter(keyGroup -> oldStandbys.get(keyGroup) >= 10
+                                    && !oldStandbys.get(keyGroup).equals(newStandbys.get(keyGroup))))
                     .hasSizeLessThan(10);
         }
+    }
+
+    /** Unlike a member index, the number in a worker's id is the same in every group. */
+    private static List<Integer> listWorkerNumbers(TaskGroup group, List<Integer> memberIndexes) {
+        return memberIndexes.stream()
+                .map(index ->
+                        Integer.valueOf(group.members().get(index).workerId().substring("worker-".length())))
+                .toList();
     }
 
     @Test

@@ -76,6 +76,7 @@ public sealed interface NodeMessage {
      *
      * @param stalledMs how long the member has made no progress on it
      * @param waitingFor the worker or log node ids that it waits for; empty if it is busy itself
+     * @param shuffleStep how many hops of the shuffle, over all rounds, have delivered the epoch's barrier to it
      * @param restoring whether it is still reading state from the changelog
      * @param metrics present about once a second
      */
@@ -85,6 +86,7 @@ public sealed interface NodeMessage {
             long epoch,
             long stalledMs,
             List<String> waitingFor,
+            int shuffleStep,
             boolean restoring,
             @Nullable MemberMetrics metrics) {}
 

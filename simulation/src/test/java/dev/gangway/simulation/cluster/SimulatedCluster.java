@@ -31,6 +31,7 @@ public final class SimulatedCluster {
 
     private final Simulator simulator;
     private final ClusterShape shape;
+    private final int workersPerHost;
     private final ConsensusGroup consensus;
     private final List<SimulatedHost> coordinators;
     private final List<SimulatedHost> logNodes;
@@ -43,6 +44,12 @@ public final class SimulatedCluster {
     private Experiments experiments;
 
     public SimulatedCluster(Simulator simulator, ClusterShape shape) {
+        this(simulator, shape, 1);
+    }
+
+    /** Each {@code workersPerHost} consecutive workers use one host name. Faults still apply to each by itself. */
+    public SimulatedCluster(Simulator simulator, ClusterShape shape, int workersPerHost) {
+        this.workersPerHost = workersPerHost;
         this.simulator = simulator;
         this.shape = shape;
         loopMemoryBytes = shape.loopMemoryBytes();
@@ -94,12 +101,16 @@ public final class SimulatedCluster {
 
     private void runWorker(SimulatedProcess process) {
         String nodeId = process.getHost().getName();
+        int workerIndex = workers.indexOf(process.getHost());
+        String hostName =
+                workers.get(workerIndex - workerIndex % workersPerHost).getName();
+        int firstPort = NODE_PORT + workerIndex % workersPerHost * shape.dataLoopCount();
         List<Address> addresses = IntStream.range(0, shape.dataLoopCount())
-                .mapToObj(index -> new Address(nodeId, NODE_PORT + index))
+                .mapToObj(index -> new Address(hostName, firstPort + index))
                 .toList();
         var config = new WorkerConfig(
                 nodeId,
-                nodeId,
+                hostName,
                 shape.slotsPerWorker(),
                 addresses,
                 List.copyOf(coordinatorAddresses.values()),

@@ -182,6 +182,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
                 epoch,
                 stalledMs,
                 epochClosed ? listAwaitedNodes(epoch) : List.of(),
+                shuffle.countCompleteHops(epoch),
                 deduplicate.isRestoring(),
                 metrics);
     }

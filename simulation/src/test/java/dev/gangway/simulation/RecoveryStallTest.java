@@ -1,0 +1,149 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.StatusMonitor;
+import dev.gangway.simulation.client.AdminSession;
+import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.fault.OperatorActions;
+import dev.gangway.simulation.scenario.ClusterShape;
+import dev.gangway.simulation.scenario.Scenario;
+import dev.gangway.worker.task.Experiments;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Faults of whole hosts under a group that routes through relays. Each must cause exactly one restart. Stalls are in
+ * simulated time, so they count timeouts and round trips, and no computation.
+ */
+class RecoveryStallTest {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryStallTest.class);
+    private static final int HOST_COUNT = Integer.getInteger("recovery.hostCount", 6);
+    private static final int WORKERS_PER_HOST = Integer.getInteger("recovery.workersPerHost", 5);
+
+    /** Each host has one spare worker. */
+    private static final int PARALLELISM = HOST_COUNT * (WORKERS_PER_HOST - 1);
+
+    private static final JobSpec JOB = new JobSpec(
+            "job",
+            PARALLELISM,
+            1,
+            2 * PARALLELISM,
+            new JobSpec.Source(
+                    Scenario.LIVE_TOPIC,
+                    JobSpec.Format.JSON,
+                    null,
+                    "event_time",
+                    50,
+                    400,
+                    2_000,
+                    45_000,
+                    JobSpec.Mode.LIVE,
+                    JobSpec.Source.EARLIEST),
+            new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
+            List.of(new JobSpec.Window(
+                    1, "card_id", List.of(1_000L), List.of("count_1s"), 10, JobSpec.Emit.ON_EVENT, "job-counts")),
+            "job-exceptions");
+
+    private final Simulator simulator = new Simulator(Long.getLong("recovery.seed", 1));
+    private final SimulatedCluster cluster;
+    private final StatusMonitor monitor;
+    private int expectedRestartCount;
+
+    RecoveryStallTest() {
+        simulator.getNetwork().setLatency(Duration.ofMillis(1), Duration.ofMillis(3));
+        ClusterShape shape = new ClusterShape(
+                3,
+                3,
+                HOST_COUNT * WORKERS_PER_HOST,
+                1,
+                JOB.countStages(),
+                ClusterShape.AMPLE_MEMORY_BYTES,
+                1 << 20,
+                1 << 20,
+                50,
+                30_000,
+                true,
+                Experiments.NONE);
+        Scenario scenario = new Scenario(shape, List.of(JOB), 6, 60_000, 1, 1_000, 0, false, false);
+        cluster = new SimulatedCluster(simulator, shape, WORKERS_PER_HOST);
+        monitor = new StatusMonitor(cluster, scenario, job -> {});
+        OperatorActions operator = new OperatorActions(cluster, scenario);
+        simulator.runFor(Duration.ofSeconds(3));
+        operator.createTopic(Scenario.LIVE_TOPIC, scenario.inputRetentionMs());
+        operator.submitJob(JOB);
+        simulator.runUntil(operator::isIdle, Duration.ofSeconds(10));
+        var settings = new ProducerSettings(1, Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, 1_000);
+        new ModelProducer(
+                cluster, new History(), settings, new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true));
+        simulator.runFor(Duration.ofSeconds(21));
+    }
+
+    @Test
+    void eachFaultOfAHostCausesOneShortRestart() {
+        List<SimulatedHost> killed = listWorkers(0);
+        for (int index = 0; index < killed.size(); index++) {
+            // The sockets of killed processes close one after another.
+            killed.get(index).pause();
+            simulator.schedule(Duration.ofMillis(30L * (index + 1)), killed.get(index)::kill);
+        }
+        assertOneRestart("a killed host", 500);
+
+        simulator.getNetwork().partition(listWorkers(1));
+        assertOneRestart("a partitioned host", 1_000);
+
+        listWorkers(2)
+                .forEach(first ->
+                        listWorkers(4).forEach(second -> simulator.getNetwork().cutLink(first, second)));
+        JobStatus job = assertOneRestart("a broken link", 1_700);
+        assertThat(job.workers()).hasSize(Math.min(PARALLELISM, (HOST_COUNT - 3) * WORKERS_PER_HOST));
+    }
+
+    @Test
+    void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() {
+        listWorkers(0).get(0).pause();
+        assertOneRestart("a paused worker", 1_000);
+
+        String drainedId = listWorkers(1).get(0).getName();
+        new AdminSession(cluster, "drain")
+                .submitCommand(
+                        "drain",
+                        (service, requestId) -> service.drainNode(new AdminRequest.ChangeNode(requestId, drainedId)));
+        assertOneRestart("a drained worker", 200);
+
+        SimulatedHost slow = listWorkers(2).get(2);
+        for (int cycle = 0; cycle < 20; cycle++) {
+            simulator.schedule(Duration.ofMillis(280L * cycle), slow::pause);
+            simulator.schedule(Duration.ofMillis(280L * cycle + 250), slow::resume);
+        }
+        assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
+    }
+
+    private List<SimulatedHost> listWorkers(int hostIndex) {
+        return cluster.getWorkers().subList(hostIndex * WORKERS_PER_HOST, (hostIndex + 1) * WORKERS_PER_HOST);
+    }
+
+    private JobStatus assertOneRestart(String fault, long maxStallMs) {
+        simulator.runFor(Duration.ofSeconds(5));
+        JobStatus job = monitor.takeStatus().orElseThrow().jobs().get(0);
+        assertThat(job.state()).as(fault).isEqualTo(JobState.RUNNING);
+        assertThat(job.recentRestarts()).as(fault).hasSize(++expectedRestartCount);
+        JobStatus.Restart restart = job.recentRestarts().get(expectedRestartCount - 1);
+        LOG.warn("After {}: {}", fault, restart);
+        assertThat(restart.stallMs()).as(restart.toString()).isLessThan(maxStallMs);
+        return job;
+    }
+}
