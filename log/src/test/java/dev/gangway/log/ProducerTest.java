@@ -10,10 +10,12 @@ import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,27 @@ class ProducerTest {
         assertThat(produce(1, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
         assertThat(produce(1, 0, 1).baseOffset()).isEqualTo(1);
         assertThat(produce(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
+    }
+
+    @Test
+    void acceptsNextBatchOfExpiredProducerAfterRestart() {
+        cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.DISK_SHARE);
+        produce(0, 0, 3);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).setClockOffset(Duration.ofDays(8)));
+        cluster.runForMs(3_000);
+        cluster.produce(2, 0, TestBatches.create(6, 0, 0, 1, 0, 0, 0));
+        cluster.produceBatches(0, 40);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.awaitHealthy();
+
+        // The table would refuse this sequence, so its acceptance also proves the eviction.
+        ProduceResult first = produce(0, 9, 1);
+        assertThat(first.baseOffset()).isEqualTo(44);
+        assertThat(produce(0, 9, 1)).isEqualTo(first);
+        assertThat(produce(0, 11, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(cluster.produce(3, 0, TestBatches.create(7, 0, 1, 1, 0, 0, 0))
+                        .status())
+                .isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
     }
 
     @Test

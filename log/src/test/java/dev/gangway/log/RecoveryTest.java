@@ -169,14 +169,31 @@ class RecoveryTest {
         assertIdenticalReplicas();
     }
 
+    private static void setFormatVersion(SimulatedHost host, int version) {
+        ByteBuf metadata =
+                Unpooled.wrappedBuffer(host.getDisk().readFile("node.meta")).setByte(8, version);
+        metadata.setInt(4, Envelope.computeCrc(metadata, 8, metadata.readableBytes() - 8));
+        host.getDisk().writeFile("node.meta", metadata.array());
+    }
+
+    @Test
+    void raisesFormatVersionOfOlderDirectoryBeforeAnyEntryIsWritten() {
+        SimulatedHost host = cluster.getHost("log0");
+        host.kill();
+        setFormatVersion(host, 1);
+        Map<String, ByteBuffer> files = cluster.readSegmentFiles("log0", 1);
+        host.restart();
+        cluster.getSimulator()
+                .runUntil(() -> !cluster.readSegmentFiles("log0", 1).equals(files), LogCluster.TIMEOUT);
+        assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) Envelope.FORMAT_VERSION);
+        cluster.awaitHealthy();
+    }
+
     @Test
     void refusesUnknownFormatVersionBeforeAnyWrite() {
         SimulatedHost host = cluster.getHost("log0");
         host.kill();
-        ByteBuf metadata =
-                Unpooled.wrappedBuffer(host.getDisk().readFile("node.meta")).setByte(8, 2);
-        metadata.setInt(4, Envelope.computeCrc(metadata, 8, metadata.readableBytes() - 8));
-        host.getDisk().writeFile("node.meta", metadata.array());
+        setFormatVersion(host, 99);
         Map<String, ByteBuffer> files = cluster.readSegmentFiles("log0", 1);
         List<Throwable> errors = new ArrayList<>();
         host.setCrashListener(errors::add);
@@ -185,7 +202,7 @@ class RecoveryTest {
         cluster.runForMs(1_000);
         assertThat(errors)
                 .singleElement()
-                .satisfies(error -> assertThat(error).hasMessageContaining("formatVersion=2"));
+                .satisfies(error -> assertThat(error).hasMessageContaining("formatVersion=99"));
         assertThat(cluster.readSegmentFiles("log0", 1)).isEqualTo(files);
     }
 }

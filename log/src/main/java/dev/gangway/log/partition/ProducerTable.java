@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ public final class ProducerTable {
     private static final long EXPIRY_MS = TimeUnit.DAYS.toMillis(7);
 
     private final Map<StateKey, ProducerState> states = new LinkedHashMap<>();
+    private ForgottenProducers forgottenProducers = new ForgottenProducers();
 
     /** What the sequence number of a batch means. */
     public enum Verdict {
@@ -49,14 +49,18 @@ public final class ProducerTable {
     }
 
     /**
-     * Classifies the batch at {@code index}. An unknown producer must start at sequence 0: a later batch that was
-     * accepted first would make the retry of an earlier one fail for good.
+     * Classifies the batch at {@code index}. A new producer must start at sequence 0: a later batch that was
+     * accepted first would make the retry of an earlier one fail for good. An evicted one continues at any sequence.
      */
     public SequenceCheck checkSequence(int slot, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {
             return new SequenceCheck(Verdict.NEXT);
         }
-        ProducerState state = states.get(new StateKey(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET), slot));
+        long producerId = buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
+        ProducerState state = states.get(new StateKey(producerId, slot));
+        if (state == null && forgottenProducers.mayContain(producerId)) {
+            return new SequenceCheck(Verdict.NEXT);
+        }
         short producerEpoch = buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         if (state != null && producerEpoch < state.producerEpoch) {
@@ -110,15 +114,26 @@ public final class ProducerTable {
         state.batches.add(
                 new RecentBatch(baseSequence, getNextSequence(buffer, index), batch.baseOffset(), batch.timestampMs()));
         states.put(key, state);
-        Iterator<ProducerState> oldestFirst = states.values().iterator();
-        while (oldestFirst.next().batches.getLast().appendTimeMs < batch.timestampMs() - EXPIRY_MS
-                || states.size() > MAX_STATE_COUNT) {
+        evictStates(batch.timestampMs() - EXPIRY_MS);
+    }
+
+    private void evictStates(long minAppendTimeMs) {
+        for (var oldestFirst = states.entrySet().iterator(); oldestFirst.hasNext(); ) {
+            Map.Entry<StateKey, ProducerState> oldest = oldestFirst.next();
+            if (oldest.getValue().batches.getLast().appendTimeMs >= minAppendTimeMs
+                    && states.size() <= MAX_STATE_COUNT) {
+                return;
+            }
+            forgottenProducers.add(oldest.getKey().producerId);
             oldestFirst.remove();
         }
     }
 
-    static ProducerTable read(ByteBuf input) {
+    static ProducerTable read(ByteBuf input, int formatVersion) {
         ProducerTable table = new ProducerTable();
+        if (formatVersion >= 2) {
+            table.forgottenProducers = ForgottenProducers.read(input);
+        }
         for (int stateCount = input.readInt(); stateCount > 0; stateCount--) {
             StateKey key = new StateKey(input.readLong(), input.readInt());
             ProducerState state = new ProducerState(input.readShort(), new ArrayDeque<>(RETAINED_BATCH_COUNT));
@@ -132,6 +147,7 @@ public final class ProducerTable {
     }
 
     void write(ByteBuf output) {
+        forgottenProducers.write(output);
         output.writeInt(states.size());
         states.forEach((key, state) -> {
             output.writeLong(key.producerId).writeInt(key.slot);

@@ -2,6 +2,7 @@ package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.storage.TermHistory;
 import dev.gangway.protocol.log.LogEvent;
 import io.netty.buffer.ByteBuf;
@@ -32,7 +33,7 @@ public final class ShardState {
         switch (Entries.getType(entry)) {
             case SEGMENT_START -> {
                 if (position != endPosition) {
-                    restoreSnapshot(body);
+                    restoreSnapshot(body, Envelope.getVersion(entry));
                 }
                 newSegment = new SegmentIndex(
                         position, job.findOldestUndecidedPosition(position), partitions.copyDecidedBounds());
@@ -76,10 +77,10 @@ public final class ShardState {
         logStart.write(output);
     }
 
-    private void restoreSnapshot(ByteBuf input) {
+    private void restoreSnapshot(ByteBuf input, int formatVersion) {
         terms = TermHistory.read(input);
         partitions = PartitionTable.read(input);
-        producers = ProducerTable.read(input);
+        producers = ProducerTable.read(input, formatVersion);
         job = JobProgress.read(input);
         logStart = LogStart.read(input);
     }

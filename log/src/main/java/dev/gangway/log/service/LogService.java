@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
+import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardReport;
@@ -36,6 +37,11 @@ public final class LogService implements CoordinatorSession.Listener {
     private final LocalPartitionService partitionService;
     private final Map<Integer, ShardReport> lastReports = new HashMap<>();
     private @Nullable NodeMetadata metadata;
+
+    /** Whether {@code node.meta} has an older format version, with which the previous release would open new entries. */
+    private boolean upgrading;
+
+    private CoordinatorMessage.@Nullable LogAssignment deferredAssignment;
     private boolean metadataWritten;
     private boolean writingMetadata;
     private boolean heartbeatScheduled;
@@ -56,6 +62,7 @@ public final class LogService implements CoordinatorSession.Listener {
     public void start() throws IOException {
         metadata = NodeMetadata.read(disk);
         metadataWritten = true;
+        upgrading = metadata != null && metadata.formatVersion() < Envelope.FORMAT_VERSION;
         services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
         shards.scanDisk();
         node.getEnvironment()
@@ -119,12 +126,21 @@ public final class LogService implements CoordinatorSession.Listener {
             return;
         }
         boolean current = metadata == null || topology.version() >= metadata.topologyVersion();
-        if (metadata == null || topology.version() > metadata.topologyVersion()) {
+        if (metadata == null || topology.version() > metadata.topologyVersion() || upgrading) {
+            long version =
+                    metadata == null ? topology.version() : Math.max(topology.version(), metadata.topologyVersion());
             metadata = new NodeMetadata(
-                    topology.clusterId(), topology.version(), services.budget().getDiskBytes());
+                    Envelope.FORMAT_VERSION,
+                    topology.clusterId(),
+                    version,
+                    services.budget().getDiskBytes());
             metadataWritten = false;
         }
         writeMetadata();
+        if (upgrading) {
+            deferredAssignment = assignment;
+            return;
+        }
         node.setTopology(topology);
         services.clock().setNodeCount(topology.nodes().size());
         services.clock().tick();
@@ -144,7 +160,13 @@ public final class LogService implements CoordinatorSession.Listener {
             writingMetadata = false;
             if (error == null) {
                 metadataWritten = written.equals(metadata);
+                upgrading = false;
                 writeMetadata();
+                CoordinatorMessage.LogAssignment deferred = deferredAssignment;
+                deferredAssignment = null;
+                if (deferred != null) {
+                    applyAssignment(deferred);
+                }
             } else {
                 LOGGER.warn("Cannot write the node's metadata: {}", error.toString());
             }

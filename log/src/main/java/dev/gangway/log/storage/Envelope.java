@@ -6,7 +6,11 @@ import java.util.zip.CRC32C;
 /** The prefix of every stored structure: total size (4 bytes), CRC-32C of all later bytes (4), format version (1). */
 public final class Envelope {
     public static final int HEADER_BYTES = 9;
-    public static final int FORMAT_VERSION = 1;
+
+    /** Version 2 added the forgotten producers to a segment's snapshot. */
+    public static final int FORMAT_VERSION = 2;
+
+    private static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int CRC_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;
@@ -20,9 +24,18 @@ public final class Envelope {
         buffer.setInt(CRC_OFFSET, computeCrc(buffer, VERSION_OFFSET, size - VERSION_OFFSET));
     }
 
-    /** Whether a complete structure of the supported version, with a correct checksum, starts at {@code index}. */
+    /** Whether a complete structure of a supported version, with a correct checksum, starts at {@code index}. */
     public static boolean isIntact(ByteBuf buffer, int index) {
-        return findVersion(buffer, index) == FORMAT_VERSION;
+        return isSupported(findVersion(buffer, index));
+    }
+
+    public static boolean isSupported(int version) {
+        return version >= OLDEST_FORMAT_VERSION && version <= FORMAT_VERSION;
+    }
+
+    /** The format version of the intact structure at index 0. */
+    public static int getVersion(ByteBuf buffer) {
+        return buffer.getUnsignedByte(VERSION_OFFSET);
     }
 
     /** The format version of the structure at {@code index}, or -1 if it is incomplete or its checksum is wrong. */

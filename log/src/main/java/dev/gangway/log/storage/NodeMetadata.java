@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that identifies a log node's data directory.
  *
+ * @param formatVersion no structure in the directory has a later one, so an older release refuses the whole directory
  * @param topologyVersion the newest topology that the node has applied. An older one never deletes a shard
  * @param diskBytes the most disk space that was ever available to the node
  */
-public record NodeMetadata(String clusterId, long topologyVersion, long diskBytes) {
+public record NodeMetadata(int formatVersion, String clusterId, long topologyVersion, long diskBytes) {
     private static final String PATH = "node.meta";
     private static final int MAX_BYTES = 4096;
 
-    /** Returns null if the file is missing or damaged. Throws if another format version wrote the directory. */
+    /** Returns null if the file is missing or damaged. Throws if an unknown format version wrote the directory. */
     public static @Nullable NodeMetadata read(Disk disk) throws IOException {
         if (!disk.listDirectory("").contains(PATH)) {
             return null;
@@ -28,20 +29,21 @@ public record NodeMetadata(String clusterId, long topologyVersion, long diskByte
             if (version < 0) {
                 return null;
             }
-            if (version != Envelope.FORMAT_VERSION) {
-                throw new IOException(PATH + " has formatVersion=" + version + ", but this release supports only "
+            if (!Envelope.isSupported(version)) {
+                throw new IOException(PATH + " has formatVersion=" + version + ", but this release supports at most "
                         + Envelope.FORMAT_VERSION);
             }
             long topologyVersion = data.writerIndex(data.getInt(0))
                     .skipBytes(Envelope.HEADER_BYTES)
                     .readLong();
             long diskBytes = data.readLong();
-            return new NodeMetadata(data.toString(StandardCharsets.UTF_8), topologyVersion, diskBytes);
+            return new NodeMetadata(version, data.toString(StandardCharsets.UTF_8), topologyVersion, diskBytes);
         } finally {
             data.release();
         }
     }
 
+    /** Writes the current format version, whatever {@link #formatVersion} is. */
     public void write(Disk disk, Disk.Callback callback) {
         ByteBuf data = Unpooled.buffer()
                 .writeZero(Envelope.HEADER_BYTES)
