@@ -13,6 +13,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -40,10 +41,43 @@ class RetentionTest {
         cluster.getCoordinator().setPins();
         cluster.runForMs(2_000);
         assertThat(getStartOffset(cluster)).isEqualTo(200);
+        assertThat(listSpareFiles(cluster, "log0")).hasSize(2);
+        cluster.runForMs(10_000);
         assertThat(cluster.getNodeIds())
                 .allSatisfy(nodeId ->
                         assertThat(cluster.readSegmentFiles(nodeId, 1)).hasSize(1));
         cluster.produceBatches(0, 1);
+    }
+
+    private static List<String> listSpareFiles(LogCluster cluster, String nodeId) {
+        return cluster.readSegmentFiles(nodeId, 1).keySet().stream()
+                .filter(path -> path.contains("spare"))
+                .toList();
+    }
+
+    @Test
+    void staleBytesOfRecycledFileAreNoEntriesAfterPowerLoss() {
+        LogCluster cluster = new LogCluster(10);
+        cluster.getCoordinator().setRetention(Duration.ofDays(1), 100_000);
+        cluster.produceBatches(0, 300);
+        cluster.runForMs(3_000);
+        long endOffset = 300;
+        for (; listSpareFiles(cluster, "log0").size() == 2; endOffset++) {
+            cluster.produceBatches(0, 1);
+        }
+        assertThat(endOffset).isGreaterThan(300);
+        long sizeBytes = cluster.getHost("log0").getDisk().getUsedBytes();
+        cluster.produceBatches(0, 2);
+        assertThat(cluster.getHost("log0").getDisk().getUsedBytes()).isLessThan(sizeBytes + 1_000);
+
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.awaitHealthy();
+        cluster.produceBatches(0, 1);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0))
+                .isEqualTo(LongStream.range(getStartOffset(cluster), endOffset + 3)
+                        .boxed()
+                        .toList());
     }
 
     @Test

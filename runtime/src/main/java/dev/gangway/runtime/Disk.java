@@ -3,6 +3,7 @@ package dev.gangway.runtime;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,19 @@ public interface Disk {
 
     /** Makes the earlier writes to {@code path}, and its directory entry, durable. */
     void sync(String path, Callback callback);
+
+    /** {@link #write} and {@link #sync} with one callback. */
+    default void writeDurably(String path, long position, ByteBuf data, Callback callback) {
+        AtomicReference<@Nullable IOException> writeError = new AtomicReference<>();
+        write(path, position, data, writeError::set);
+        sync(path, error -> callback.onComplete(writeError.get() == null ? error : writeError.get()));
+    }
+
+    /**
+     * Durably renames a file, and creates the target's directories if needed. It is a mutation of the target's directory;
+     * none of {@code source} may be pending.
+     */
+    void move(String source, String target, Callback callback);
 
     /** Durably shortens the file. */
     void truncate(String path, long size, Callback callback);

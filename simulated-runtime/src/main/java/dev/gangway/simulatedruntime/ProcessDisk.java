@@ -121,6 +121,15 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
+    public void move(String source, String target, Callback callback) {
+        submitDurableMutation(target, 0, callback, fileSystem -> {
+            SimulatedFile file = fileSystem.getFile(source);
+            fileSystem.delete(source);
+            fileSystem.putFile(target, file);
+        });
+    }
+
+    @Override
     public void delete(String path, Callback callback) {
         submitDurableMutation(path, 0, callback, fileSystem -> fileSystem.delete(path));
     }

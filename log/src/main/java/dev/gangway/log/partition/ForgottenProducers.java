@@ -31,7 +31,7 @@ final class ForgottenProducers {
     }
 
     private static int computeBitIndex(long producerId) {
-        return (int) (producerId * 0x9E3779B97F4A7C15L >>> (Long.SIZE - HASH_BITS));
+        return (int) ((producerId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
     }
 
     static ForgottenProducers read(ByteBuf input) {

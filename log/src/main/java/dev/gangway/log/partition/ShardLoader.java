@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Remove everything at or after the limit, newest segment first, and the last segment's index file.
  *   <li>Take each sealed segment from its index summary, and replay the others from their snapshot. Normally that is
  *       only the last one.
- *   <li>At a torn or damaged entry, or a gap, start again with that position as the limit.
+ *   <li>Truncate the last segment after its intact entries: a torn write or the stale bytes of a recycled file may follow.
+ *   <li>At any other damaged entry, or a gap, start again with that position as the limit.
  * </ol>
  *
  * A disk error goes to the error handler of the files, and removes nothing.
@@ -100,7 +101,12 @@ public final class ShardLoader {
             if (canceled) {
                 return;
             }
-            if (nextPosition == position) {
+            if (nextPosition == position
+                    && position > base
+                    && base == files.getSegmentSizes().lastKey()) {
+                LOGGER.info("Truncating {} at position={}, where its intact entries end", files, position);
+                files.truncateSegment(base, position - base, () -> finishSegment(store, base, position));
+            } else if (nextPosition == position) {
                 truncateAtDamage(position);
             } else {
                 replayEntries(store, base, nextPosition, end);

@@ -38,7 +38,7 @@ public final class ShardStore {
         reader = new StoredBatchReader(files, log, index);
     }
 
-    /** Takes ownership of a sealed entry that continues the log. */
+    /** Takes ownership of a sealed entry that continues the log. {@link ShardLog#flush} starts its write. */
     public void append(ByteBuf entry) {
         replay(entry);
         log.append(entry);
@@ -49,6 +49,7 @@ public final class ShardStore {
         while (entries.isReadable()) {
             append(Entries.readEntry(entries).retain());
         }
+        log.flush();
     }
 
     /** Applies an entry without writing it. */
@@ -104,6 +105,7 @@ public final class ShardStore {
             return;
         }
         writingIndex = true;
+        files.removeStaleBytes(segment.getBasePosition(), segment.getEndPosition());
         files.writeIndex(segment.getBasePosition(), segment.encodeFile(allocator), () -> {
             writingIndex = false;
             unwrittenSegments.removeFirst();

@@ -122,7 +122,7 @@ final class FollowerLink implements PeerConnection.Listener {
         ShardLog log = store.getLog();
         if (current == null
                 || current.reading
-                || current.nextPosition == log.getEndPosition()
+                || current.nextPosition >= log.getFlushedPosition()
                 || current.isWindowFull()) {
             return;
         }

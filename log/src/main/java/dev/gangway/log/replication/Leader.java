@@ -51,12 +51,12 @@ public final class Leader {
     private final long createdNs;
     private final List<FollowerLink> links = new ArrayList<>();
     private final Deque<CommitWaiter> waiters = new ArrayDeque<>();
+    private final FlushScheduler flushes;
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
     private long termStartPosition;
     private long commitPosition;
     private long rollPosition;
-    private boolean flushScheduled;
 
     Leader(LocalNode node, Replica replica, ShardStore store, long term) {
         this.node = node;
@@ -64,6 +64,7 @@ public final class Leader {
         this.store = store;
         this.term = term;
         createdNs = node.getNanoTime();
+        flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
         for (String peerId : node.findPeerIds(replica.getShard())) {
             links.add(new FollowerLink(node, this, store, peerId));
         }
@@ -165,7 +166,7 @@ public final class Leader {
         return append(entry, store.getState().getClockMs());
     }
 
-    /** Takes ownership of {@code entry}, and returns its end position. Entries of one loop task share a write. */
+    /** Takes ownership of {@code entry}, and returns its end position. */
     public long append(ByteBuf entry, long clockMs) {
         if (store.getLog().getEndPosition() >= rollPosition) {
             rollSegment();
@@ -186,16 +187,22 @@ public final class Leader {
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
         }
         Entries.seal(entry, store.getLog().getEndPosition(), term, clockMs);
+        EntryType type = Entries.getType(entry);
         store.append(entry);
-        if (!flushScheduled) {
-            flushScheduled = true;
-            node.getLoop().execute(this::flushEntries);
+        // Only batches are frequent. Readers or an election wait for most other entries.
+        if (type == EntryType.INPUT_BATCH || type == EntryType.JOB_BATCHES) {
+            flushes.scheduleFlush();
+        } else {
+            flushes.scheduleImmediateFlush();
         }
         return store.getLog().getEndPosition();
     }
 
     private void flushEntries() {
-        flushScheduled = false;
+        if (phase == Phase.CLOSED) {
+            return;
+        }
+        store.getLog().flush();
         // The oldest waiter measures how long replication has stalled.
         awaitCommit(committed -> {});
         links.forEach(FollowerLink::streamEntries);
@@ -253,6 +260,7 @@ public final class Leader {
 
     void close() {
         phase = Phase.CLOSED;
+        store.getLog().flush();
         closeAdoption();
         links.forEach(FollowerLink::close);
         while (!waiters.isEmpty()) {

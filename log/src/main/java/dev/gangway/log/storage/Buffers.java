@@ -22,6 +22,14 @@ public final class Buffers {
         return result;
     }
 
+    static long countBytes(List<ByteBuf> parts) {
+        long byteCount = 0;
+        for (ByteBuf part : parts) {
+            byteCount += part.readableBytes();
+        }
+        return byteCount;
+    }
+
     public static void writeLongs(ByteBuf output, long[] values) {
         output.writeInt(values.length);
         for (long value : values) {

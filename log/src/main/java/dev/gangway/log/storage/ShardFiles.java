@@ -2,9 +2,12 @@ package dev.gangway.log.storage;
 
 import dev.gangway.runtime.Disk;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -20,11 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class ShardFiles {
     private static final String ROOT = "shards";
     private static final String LOG_FILE = "log";
+    private static final int PAGE_BYTES = 4096;
+    private static final ByteBuf PADDING =
+            Unpooled.unreleasableBuffer(Unpooled.directBuffer(2 * PAGE_BYTES).writeZero(2 * PAGE_BYTES));
 
     private final Disk disk;
     private final String directory;
+    private final SpareFiles spareFiles;
 
-    /** Every segment directory that may exist, with the number of bytes known to be in its log file. */
+    /** Every segment directory that may exist, with the number of bytes known to be in its log file. A recycled file
+     * continues with stale bytes after its entries. */
     private final NavigableMap<Long, Long> sizeByBase = new TreeMap<>();
 
     private Consumer<IOException> errorHandler = error -> {};
@@ -35,6 +43,7 @@ public final class ShardFiles {
     public ShardFiles(Disk disk, int shardId) {
         this.disk = disk;
         directory = ROOT + "/" + shardId;
+        spareFiles = new SpareFiles(disk, directory);
     }
 
     /** Lists the replicas in the data directory by shard id. Blocks: for startup only. */
@@ -53,6 +62,7 @@ public final class ShardFiles {
 
     private void scanSegments() throws IOException {
         for (String name : disk.listDirectory(directory)) {
+            spareFiles.scanName(name);
             if (name.matches("0[0-9]{19}")) {
                 long base = Long.parseLong(name);
                 boolean hasLog = disk.listDirectory(getSegmentDirectory(base)).contains(LOG_FILE);
@@ -93,15 +103,44 @@ public final class ShardFiles {
         }
     }
 
+    /** Writes and syncs the entries in {@code parts}, of which it takes ownership, at the end of the shard's log. */
+    void appendDurably(long base, long position, List<ByteBuf> parts, ByteBufAllocator allocator, Runnable callback) {
+        if (!sizeByBase.containsKey(base)) {
+            createSegment(base);
+        }
+        long endOffset = position - base + Buffers.countBytes(parts);
+        // Zeros mark the end of the entries. They fill the page, which the kernel would otherwise have to read first.
+        long paddedOffset =
+                Math.min(sizeByBase.getOrDefault(base, 0L), (endOffset + Integer.BYTES + PAGE_BYTES - 1) & -PAGE_BYTES);
+        if (paddedOffset > endOffset) {
+            parts.add(PADDING.slice(0, (int) (paddedOffset - endOffset)));
+        }
+        writeDurably(base, position, Buffers.concatenate(allocator, parts), callback);
+    }
+
+    private void createSegment(long base) {
+        SpareFiles.SpareFile spare = spareFiles.pollFile(base);
+        sizeByBase.put(base, spare == null ? 0 : spare.sizeBytes());
+        if (spare != null) {
+            Disk.Callback tracked = trackMutation(() -> {});
+            disk.move(spare.path(), getLogPath(base), error -> {
+                if (error != null) {
+                    sizeByBase.replace(base, 0L);
+                    spareFiles.deleteFile(spare.path());
+                }
+                tracked.onComplete(error);
+            });
+        }
+    }
+
     /** Writes and syncs {@code data}, of which it takes ownership, at {@code position} of the shard's log. */
     public void writeDurably(long base, long position, ByteBuf data, Runnable callback) {
         long size = position - base + data.readableBytes();
         sizeByBase.putIfAbsent(base, 0L);
-        disk.write(getLogPath(base), position - base, data, trackMutation(() -> {}));
-        syncSegment(base, () -> {
+        disk.writeDurably(getLogPath(base), position - base, data, trackMutation(() -> {
             sizeByBase.computeIfPresent(base, (key, oldSize) -> Math.max(oldSize, size));
             callback.run();
-        });
+        }));
     }
 
     public void syncSegment(long base, Runnable callback) {
@@ -116,6 +155,16 @@ public final class ShardFiles {
                 trackMutation(() -> disk.truncate(getLogPath(base), size, trackMutation(callback))));
     }
 
+    /** Like {@link #deleteSegment}, for a committed and synced segment, whose log file a later one may reuse. */
+    void recycleSegment(long base, long nowNs, Runnable callback) {
+        spareFiles.offerFile(getLogPath(base), base, sizeByBase.getOrDefault(base, 0L), nowNs);
+        deleteSegment(base, callback);
+    }
+
+    void deleteExpiredSpareFiles(long nowNs) {
+        spareFiles.deleteExpiredFiles(nowNs);
+    }
+
     public void deleteSegment(long base, Runnable callback) {
         sizeByBase.put(base, 0L);
         disk.delete(getSegmentDirectory(base), trackMutation(() -> {
@@ -127,10 +176,19 @@ public final class ShardFiles {
     /** Deletes the replica's directory. */
     public void deleteAll(Runnable callback) {
         sizeByBase.replaceAll((base, size) -> 0L);
+        spareFiles.clear();
         disk.delete(directory, trackMutation(() -> {
             sizeByBase.clear();
             callback.run();
         }));
+    }
+
+    /** Removes the stale bytes after the entries of a complete segment, if it has any. */
+    public void removeStaleBytes(long base, long endPosition) {
+        if (sizeByBase.getOrDefault(base, 0L) > endPosition - base) {
+            sizeByBase.put(base, endPosition - base);
+            disk.truncate(getLogPath(base), endPosition - base, trackMutation(() -> {}));
+        }
     }
 
     public void writeIndex(long base, ByteBuf data, Runnable callback) {
@@ -146,7 +204,16 @@ public final class ShardFiles {
     public void readRanges(long base, long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
         long[] offsets = new long[positions.length];
         Arrays.setAll(offsets, index -> positions[index] - base);
-        disk.readRanges(getLogPath(base), offsets, lengths, adaptRead(callback, error -> callback.accept(null)));
+        Consumer<ByteBuf> onData = data -> {
+            if (sizeByBase.containsKey(base)) {
+                callback.accept(data);
+            } else {
+                // A later segment may have overwritten the file during the read.
+                data.release();
+                callback.accept(null);
+            }
+        };
+        disk.readRanges(getLogPath(base), offsets, lengths, adaptRead(onData, error -> callback.accept(null)));
     }
 
     /**

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one replica. One write and sync is in flight at a time; entries that arrive meanwhile form the next.
+ * The entries of one replica. One write and sync is in flight at a time; entries that are flushed meanwhile form the next.
  *
  * <p>Invariants: start position <= synced position <= end position. Every entry after the synced position is cached.
  * Every segment begins with a {@link EntryType#SEGMENT_START} entry, and an empty log may begin at any position.
@@ -30,6 +30,7 @@ public final class ShardLog {
     private final TailCache cache;
     private final NavigableSet<Long> segmentBases = new TreeSet<>();
     private long endPosition;
+    private long flushedPosition;
     private long syncedPosition;
     private long cacheLimitBytes;
     private long writeStartNs;
@@ -57,6 +58,7 @@ public final class ShardLog {
     public void restoreSegment(long base, long end) {
         segmentBases.add(base);
         endPosition = end;
+        flushedPosition = end;
         syncedPosition = end;
     }
 
@@ -73,6 +75,11 @@ public final class ShardLog {
         }
         endPosition = position + entry.readableBytes();
         cache.add(entry, position);
+    }
+
+    /** Starts to write the entries that were appended so far. The flushes of one loop task share a write. */
+    public void flush() {
+        flushedPosition = endPosition;
         if (!writing) {
             writing = true;
             writeStartNs = loop.getNanoTime();
@@ -81,15 +88,15 @@ public final class ShardLog {
     }
 
     private void writeEntries() {
-        writing = !closed && syncedPosition < endPosition;
+        writing = !closed && syncedPosition < flushedPosition;
         if (!writing) {
             return;
         }
         writeStartNs = loop.getNanoTime();
         long limit = Math.min(findSegmentEnd(syncedPosition), syncedPosition + MAX_WRITE_BYTES);
-        ByteBuf data = Buffers.concatenate(allocator, cache.retainEntries(syncedPosition, limit));
-        long writtenPosition = syncedPosition + data.readableBytes();
-        files.writeDurably(findSegmentBase(syncedPosition), syncedPosition, data, () -> {
+        List<ByteBuf> parts = cache.retainEntries(syncedPosition, limit);
+        long writtenPosition = syncedPosition + Buffers.countBytes(parts);
+        files.appendDurably(findSegmentBase(syncedPosition), syncedPosition, parts, allocator, () -> {
             syncedPosition = writtenPosition;
             writeEntries();
             listener.onSynced();
@@ -185,6 +192,7 @@ public final class ShardLog {
 
     /** Deletes the oldest segment if it ends at or before {@code position}. One at a time, so a crash leaves no gap. */
     public void deleteBefore(long position) {
+        files.deleteExpiredSpareFiles(loop.getNanoTime());
         Long secondBase = isEmpty() ? null : segmentBases.higher(segmentBases.first());
         if (deleting || secondBase == null || secondBase > Math.min(position, syncedPosition)) {
             return;
@@ -192,7 +200,7 @@ public final class ShardLog {
         deleting = true;
         long base = segmentBases.first();
         segmentBases.remove(base);
-        files.deleteSegment(base, () -> deleting = false);
+        files.recycleSegment(base, loop.getNanoTime(), () -> deleting = false);
     }
 
     /** Drops the entries that are not yet written. The caller then drains the files. */
@@ -220,6 +228,10 @@ public final class ShardLog {
 
     public long getEndPosition() {
         return endPosition;
+    }
+
+    public long getFlushedPosition() {
+        return flushedPosition;
     }
 
     public long getSyncedPosition() {

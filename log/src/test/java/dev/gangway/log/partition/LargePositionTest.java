@@ -99,6 +99,7 @@ class LargePositionTest implements ShardLog.Listener {
     private static void appendEntry(ShardStore store, ByteBuf entry, long position, long term) {
         Entries.seal(entry, position, term, 0);
         store.append(entry);
+        store.getLog().flush();
     }
 
     private ShardStore loadStore(SimulatedProcess process) throws IOException {

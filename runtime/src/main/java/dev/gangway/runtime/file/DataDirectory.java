@@ -155,6 +155,15 @@ final class DataDirectory {
         syncEntry(file);
     }
 
+    void move(Path source, Path target) throws IOException {
+        PrivateFiles.createDirectories(getParent(target));
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        invalidatePath(source);
+        invalidatePath(target);
+        syncEntry(target);
+        syncDirectory(getParent(source));
+    }
+
     void delete(Path path) throws IOException {
         if (path.equals(root)) {
             throw new IOException("cannot delete the data directory " + root);

@@ -114,6 +114,29 @@ public final class FileDisk implements Disk, AutoCloseable {
         mutations.submit(file, createTask(() -> directory.sync(file), callback));
     }
 
+    /** One task instead of two saves a wake-up of the event loop. */
+    @Override
+    public void writeDurably(String path, long position, ByteBuf data, Callback callback) {
+        Path file = directory.resolve(path);
+        ByteBuf bytes = data.slice();
+        Mutation write = releaseAfter(bytes, () -> directory.write(file, position, bytes));
+        mutations.submit(
+                file,
+                createTask(
+                        () -> {
+                            write.run();
+                            directory.sync(file);
+                        },
+                        callback));
+    }
+
+    @Override
+    public void move(String source, String target, Callback callback) {
+        Path sourceFile = directory.resolve(source);
+        Path targetFile = directory.resolve(target);
+        mutations.submit(targetFile, createTask(() -> directory.move(sourceFile, targetFile), callback));
+    }
+
     @Override
     public void truncate(String path, long size, Callback callback) {
         Path file = directory.resolve(path);

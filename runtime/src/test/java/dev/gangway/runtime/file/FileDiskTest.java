@@ -81,6 +81,16 @@ class FileDiskTest {
     }
 
     @Test
+    void overwritesMovedFileInPlace() throws IOException {
+        waitFor(callback -> disk.writeDurably("a/old", 0, encode("0123"), callback));
+        disk.move("a/old", "b/c/new", this::recordError);
+        waitFor(callback -> disk.writeDurably("b/c/new", 1, encode("ab"), callback));
+
+        assertThat(read("b/c/new", 4)).isEqualTo("0ab3");
+        assertThatThrownBy(() -> read("a/old", 1)).hasCauseInstanceOf(NoSuchFileException.class);
+    }
+
+    @Test
     void ordersDirectoryDeletionWithTheMutationsBelowIt() throws IOException {
         for (int round = 0; round < 20; round++) {
             for (int index = 0; index < 20; index++) {
