@@ -104,6 +104,7 @@ public final class NodeAssembly {
             logNode.start();
             endpoint.start();
         });
+        LogWarmUpRunner.startWarmUp();
     }
 
     private void startWorker() {

@@ -1,0 +1,83 @@
+package dev.gangway.log.warmup;
+
+import dev.gangway.runtime.Disk;
+import dev.gangway.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/** A disk without files: every mutation succeeds and stores nothing, and every read fails. */
+record DiscardingDisk(EventLoop loop) implements Disk {
+    private static final long CAPACITY_BYTES = 1L << 40;
+
+    @Override
+    public List<String> listDirectory(String directory) {
+        return List.of();
+    }
+
+    @Override
+    public long getFileSize(String path) throws IOException {
+        throw new NoSuchFileException(path);
+    }
+
+    @Override
+    public ByteBuf readBlocking(String path, long position, int length) throws IOException {
+        throw new NoSuchFileException(path);
+    }
+
+    @Override
+    public void read(String path, long position, int length, ReadCallback callback) {
+        loop.execute(() -> callback.onError(new NoSuchFileException(path)));
+    }
+
+    @Override
+    public void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback) {
+        read(path, 0, 0, callback);
+    }
+
+    @Override
+    public void write(String path, long position, ByteBuf data, Callback callback) {
+        data.release();
+        completeMutation(callback);
+    }
+
+    @Override
+    public void sync(String path, Callback callback) {
+        completeMutation(callback);
+    }
+
+    @Override
+    public void move(String source, String target, Callback callback) {
+        completeMutation(callback);
+    }
+
+    @Override
+    public void truncate(String path, long size, Callback callback) {
+        completeMutation(callback);
+    }
+
+    @Override
+    public void replace(String path, ByteBuf data, Callback callback) {
+        write(path, 0, data, callback);
+    }
+
+    @Override
+    public void delete(String path, Callback callback) {
+        completeMutation(callback);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return CAPACITY_BYTES;
+    }
+
+    @Override
+    public long getTotalBytes() {
+        return CAPACITY_BYTES;
+    }
+
+    private void completeMutation(Callback callback) {
+        loop.execute(() -> callback.onComplete(null));
+    }
+}

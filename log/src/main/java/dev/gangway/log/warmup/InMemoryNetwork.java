@@ -1,0 +1,96 @@
+package dev.gangway.log.warmup;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
+import dev.gangway.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the components of one event loop without a socket. Every address must listen before a client connects. */
+final class InMemoryNetwork implements Network {
+    private final EventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final Map<Address, Function<Connection, Connection.Listener>> acceptors = new HashMap<>();
+    private long frameCount;
+
+    InMemoryNetwork(EventLoop loop, ByteBufAllocator allocator) {
+        this.loop = loop;
+        this.allocator = allocator;
+    }
+
+    @Override
+    public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
+        acceptors.put(address, acceptor);
+    }
+
+    @Override
+    public Connection connect(Address address, Connection.Listener listener) {
+        Endpoint client = new Endpoint();
+        Endpoint server = new Endpoint();
+        client.peer = server;
+        server.peer = client;
+        client.listener = listener;
+        loop.execute(() ->
+                server.listener = Objects.requireNonNull(acceptors.get(address)).apply(server));
+        return client;
+    }
+
+    @Override
+    public ByteBufAllocator getAllocator() {
+        return allocator;
+    }
+
+    private final class Endpoint implements Connection {
+        Endpoint peer = this;
+
+        @Nullable
+        Listener listener;
+
+        /** A socket yields whole buffers and slices, and code that is compiled for one type is discarded at the other. */
+        @Override
+        public void send(ByteBuf frame) {
+            ByteBuf copy = allocator.directBuffer(frame.readableBytes()).writeBytes(frame);
+            frame.release();
+            ByteBuf received = frameCount++ % 3 == 0 ? copy.retain() : copy.retainedSlice();
+            copy.release();
+            loop.execute(() -> {
+                if (peer.listener != null) {
+                    peer.listener.onFrame(received);
+                }
+                received.release();
+            });
+        }
+
+        @Override
+        public long getPendingBytes() {
+            return 0;
+        }
+
+        @Override
+        public void setReadEnabled(boolean enabled) {}
+
+        @Override
+        public void close() {
+            listener = null;
+            loop.execute(() -> {
+                Listener peerListener = peer.listener;
+                peer.listener = null;
+                if (peerListener != null) {
+                    peerListener.onClose();
+                }
+            });
+        }
+
+        @Override
+        public boolean hasRole(Role role) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.gangway.log.warmup;
+
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
+
+/**
+ * Runs the log's produce, replicate, append, commit and fetch code on sample data, so that its classes are loaded and
+ * compiled before the first client arrives. The nodes have no socket and no file, and share no state with a real one.
+ * See journal/log-warm-up.md.
+ *
+ * <p>A round sends one request of every producer, member and consumer, and commits the epoch once the members' appends
+ * are acknowledged. An unexpected response throws on the event loop.
+ */
+public final class LogWarmUp {
+    private final Network network;
+    private final ScratchCluster cluster;
+    private final SampleRequests requests;
+    private final Connection producer;
+    private final Connection consumer;
+    private final Connection worker;
+    private final int roundCount;
+    private final Runnable completionListener;
+    private int round = -1;
+    private int pendingResponseCount;
+    private int pendingAppendCount;
+
+    private LogWarmUp(Network network, ScratchCluster cluster, int roundCount, Runnable completionListener) {
+        this.roundCount = roundCount;
+        this.completionListener = completionListener;
+        this.network = network; requests = new SampleRequests(network.getAllocator());
+        this.cluster = cluster;
+        producer = connect(ScratchCluster.LEADER.kafkaAddress(), frame -> {});
+        consumer = connect(ScratchCluster.LEADER.kafkaAddress(), this::checkRows);
+        worker = connect(ScratchCluster.LEADER.address(), this::handleLogResponse);
+    }
+
+    /**
+     * Starts {@code roundCount} rounds. The nodes keep their timers and buffers, so the caller afterwards stops {@code
+     * loop} and drops {@code allocator}; neither may serve anything else.
+     */
+    public static void start(EventLoop loop, ByteBufAllocator allocator, int roundCount, Runnable completionListener) {
+        Network network = new InMemoryNetwork(loop, allocator);
+        loop.execute(() -> new ScratchCluster(new Environment(loop, network),
+            cluster -> new LogWarmUp(network, cluster, roundCount, completionListener).sendHandshake()).start());
+    }
+
+    private Connection connect(Address address, Consumer<ByteBuf> responseHandler) {
+        return network.connect(address, new Connection.Listener() {
+            @Override
+            public void onFrame(ByteBuf frame) {
+                responseHandler.accept(frame);
+                if (--pendingResponseCount == 0) {
+                    startNextRound();
+                }
+            }
+
+            @Override
+            public void onClose() {
+                throw new IllegalStateException("address=" + address + " closed the connection in round=" + round);
+            }
+        });
+    }
+
+    private void sendHandshake() {
+        requests.encodeHandshake().forEach(frame -> sendRequest(producer, frame));
+    }
+
+    private void startNextRound() {
+        if (++round == roundCount) {
+            completionListener.run();
+            return;
+        }
+        for (int producerId = 0; producerId < SampleRequests.PRODUCER_COUNT; producerId++) {
+            sendRequest(producer, requests.encodeProduce(round, producerId));
+        }
+        sendRequest(consumer, requests.encodeKafkaFetch(round));
+        pendingAppendCount = SampleRequests.MEMBER_COUNT;
+        for (int memberIndex = 0; memberIndex < SampleRequests.MEMBER_COUNT; memberIndex++) {
+            sendRequest(worker, requests.encodeFetchInput(round, memberIndex));
+            sendRequest(worker, requests.encodeFetchChangelog(round, memberIndex));
+            sendRequest(worker, requests.encodeAppend(round, memberIndex));
+        }
+    }
+
+    private void sendRequest(Connection connection, ByteBuf frame) {
+        pendingResponseCount++;
+        connection.send(frame);
+    }
+
+    private void checkRows(ByteBuf frame) {
+        if (frame.readableBytes() < requests.getOutputBytes()) {
+            throw new IllegalStateException("the fetch of round=" + round + " lacks rows");
+        }
+    }
+
+    private void handleLogResponse(ByteBuf frame) {
+        LogResponse response = LogResponse.CODEC.decode(frame);
+        if (response instanceof LogResponse.Failure failure) {
+            throw new IllegalStateException("a request of round=" + round + " failed: " + failure.detail());
+        } else if (response instanceof LogResponse.Appended && --pendingAppendCount == 0) {
+            cluster.commitEpoch(round + 1);
+        }
+    }
+}
