@@ -9,6 +9,7 @@ import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
@@ -17,6 +18,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest {
@@ -71,6 +73,30 @@ class ProducerTest {
         assertThat(cluster.produce(3, 0, TestBatches.create(7, 0, 1, 1, 0, 0, 0))
                         .status())
                 .isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+    }
+
+    @Test
+    void answersEachBatchOfOneRequestByItself() {
+        ProduceResult original = produce(0, 0, 1);
+        int[][] partitionsAndSequences = {{0, 0}, {1, 0}, {0, 1}, {1, 5}, {0, 2}, {0, 2}, {9, 0}};
+        ProduceResult[] results = new ProduceResult[partitionsAndSequences.length];
+        List<ProducedBatch> batches = IntStream.range(0, results.length)
+                .mapToObj(index -> new ProducedBatch(
+                        partitionsAndSequences[index][0],
+                        TestBatches.create(5, 0, partitionsAndSequences[index][1], 1, 0, index, 0),
+                        result -> results[index] = result))
+                .toList();
+        cluster.callService(cluster.findLeader(INPUT_TOPIC, 0), service -> service.produce(1, INPUT_TOPIC, batches));
+        cluster.runForMs(100);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.awaitHealthy();
+
+        assertThat(results[0]).isEqualTo(original);
+        assertThat(results).extracting(ProduceResult::baseOffset).containsExactly(0L, 0L, 1L, -1L, 2L, 2L, -1L);
+        assertThat(results[3].status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(results[6].status()).isEqualTo(Status.UNKNOWN_PARTITION);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).containsExactly(0L, 2L, 4L);
+        assertThat(cluster.readValues(INPUT_TOPIC, 1)).containsExactly(1L);
     }
 
     @Test

@@ -15,6 +15,10 @@ public record BatchQuery(int slot, long offset, long afterTimestampMs, long maxT
         return new BatchQuery(slot, 0, afterTimestampMs, Long.MAX_VALUE, maxBytes);
     }
 
+    boolean isReached(PartitionBounds bounds) {
+        return isReached(bounds.getEndOffset(slot), bounds.getMaxTimestampMs(slot));
+    }
+
     boolean isReached(long endOffset, long timestampMs) {
         return endOffset > offset && (timestampMs > afterTimestampMs || afterTimestampMs == Long.MIN_VALUE);
     }

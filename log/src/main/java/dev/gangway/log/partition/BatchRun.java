@@ -33,7 +33,7 @@ record BatchRun(int slot, long[] fields, int batchCount) {
     static @Nullable BatchRun read(ByteBuf input, int slot, int batchCount) {
         long[] fields = new long[batchCount * FIELD_COUNT];
         int crc = Envelope.computeCrc(input, input.readerIndex(), fields.length * Long.BYTES);
-        Arrays.setAll(fields, index -> input.readLong());
+        input.readSlice(fields.length * Long.BYTES).nioBuffer().asLongBuffer().get(fields);
         return crc == input.readInt() ? new BatchRun(slot, fields, batchCount) : null;
     }
 
@@ -42,10 +42,29 @@ record BatchRun(int slot, long[] fields, int batchCount) {
             return;
         }
         int start = output.writerIndex();
-        for (int index = 0; index < batchCount * FIELD_COUNT; index++) {
-            output.writeLong(fields[index]);
-        }
+        int byteCount = batchCount * FIELD_COUNT * Long.BYTES;
+        // One bulk copy: the event loop encodes a whole segment's index, which has up to a million fields, at once.
+        output.ensureWritable(byteCount)
+                .nioBuffer(start, byteCount)
+                .asLongBuffer()
+                .put(fields, 0, batchCount * FIELD_COUNT);
+        output.writerIndex(start + byteCount);
         output.writeInt(Envelope.computeCrc(output, start, output.writerIndex() - start));
+    }
+
+    /** The index of the first batch that {@code query} selects, or the batch count. Most readers are near the end. */
+    int findFirstIndex(BatchQuery query) {
+        int high = batchCount;
+        int step = 1;
+        while (high >= step && isReached(query, high - step)) {
+            high -= step;
+            step *= 2;
+        }
+        return BinarySearch.findFirstIndex(Math.max(0, high - step + 1), high, index -> isReached(query, index));
+    }
+
+    private boolean isReached(BatchQuery query, int index) {
+        return query.isReached(fields[index * FIELD_COUNT + 2], fields[index * FIELD_COUNT + 3]);
     }
 
     StoredBatch getBatch(int index) {

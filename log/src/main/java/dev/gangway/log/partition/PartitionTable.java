@@ -14,6 +14,9 @@ public final class PartitionTable {
     /** The slot of a partition without a batch. It is above all others, so every lookup treats it as empty. */
     public static final int NO_SLOT = Integer.MAX_VALUE;
 
+    /** The topic id and the partition before each batch of an entry. */
+    public static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
+
     private final LongObjectHashMap<Integer> slotByKey = new LongObjectHashMap<>();
     private long[] keys = new long[0];
     private long[] nextOffsets = new long[0];

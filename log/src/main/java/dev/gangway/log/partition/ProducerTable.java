@@ -2,24 +2,27 @@ package dev.gangway.log.partition;
 
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
+import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** The last batches of each idempotent producer in each partition, in the order of their last append. */
+/** The last batches of each idempotent producer in each partition. Producers are in the order of their last append. */
 public final class ProducerTable {
-    /** A Kafka producer has at most this many batches of a partition in flight. */
-    private static final int RETAINED_BATCH_COUNT = 5;
-
-    private static final int MAX_STATE_COUNT = 50_000;
+    private static final int MAX_WINDOW_COUNT = 50_000;
     private static final long EXPIRY_MS = TimeUnit.DAYS.toMillis(7);
 
-    private final Map<StateKey, ProducerState> states = new LinkedHashMap<>();
+    private final Map<Long, Producer> producers = new LinkedHashMap<>();
     private ForgottenProducers forgottenProducers = new ForgottenProducers();
+
+    /** The last element of {@link #producers}. The batches of one request need no further lookup. */
+    private @Nullable Producer newestProducer;
+
+    private int windowCount;
 
     /** What the sequence number of a batch means. */
     public enum Verdict {
@@ -31,16 +34,20 @@ public final class ProducerTable {
 
     /** Offset and append time are those of the first copy of a {@code DUPLICATE}, and otherwise -1. */
     public record SequenceCheck(Verdict verdict, long baseOffset, long appendTimeMs) {
-        private SequenceCheck(Verdict verdict) {
-            this(verdict, -1, -1);
-        }
+        static final SequenceCheck NEXT = new SequenceCheck(Verdict.NEXT, -1, -1);
+        static final SequenceCheck OUT_OF_ORDER = new SequenceCheck(Verdict.OUT_OF_ORDER, -1, -1);
+        static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);
     }
 
-    private record StateKey(long producerId, int slot) {}
+    private static final class Producer {
+        final long id;
+        final IntObjectHashMap<SequenceWindow> windowsBySlot = new IntObjectHashMap<>(2);
+        long lastAppendTimeMs = Long.MIN_VALUE;
 
-    private record RecentBatch(int baseSequence, int nextSequence, long baseOffset, long appendTimeMs) {}
-
-    private record ProducerState(short producerEpoch, Deque<RecentBatch> batches) {}
+        Producer(long id) {
+            this.id = id;
+        }
+    }
 
     /** Whether the batch at {@code index} comes from an idempotent producer. */
     public static boolean hasSequence(ByteBuf buffer, int index) {
@@ -54,40 +61,30 @@ public final class ProducerTable {
      */
     public SequenceCheck checkSequence(int slot, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {
-            return new SequenceCheck(Verdict.NEXT);
+            return SequenceCheck.NEXT;
         }
         long producerId = buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
-        ProducerState state = states.get(new StateKey(producerId, slot));
-        if (state == null && forgottenProducers.mayContain(producerId)) {
-            return new SequenceCheck(Verdict.NEXT);
-        }
-        short producerEpoch = buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET);
+        Producer producer =
+                newestProducer != null && newestProducer.id == producerId ? newestProducer : producers.get(producerId);
+        SequenceWindow window = producer == null ? null : producer.windowsBySlot.get(slot);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
-        if (state != null && producerEpoch < state.producerEpoch) {
-            return new SequenceCheck(Verdict.STALE_EPOCH);
+        if (window == null) {
+            return baseSequence == 0 || forgottenProducers.mayContain(producerId)
+                    ? SequenceCheck.NEXT
+                    : SequenceCheck.OUT_OF_ORDER;
         }
-        if (state == null || producerEpoch > state.producerEpoch) {
-            return new SequenceCheck(baseSequence == 0 ? Verdict.NEXT : Verdict.OUT_OF_ORDER);
-        }
-        if (baseSequence == state.batches.getLast().nextSequence) {
-            return new SequenceCheck(Verdict.NEXT);
-        }
-        for (RecentBatch batch : state.batches) {
-            if (batch.baseSequence == baseSequence && batch.nextSequence == getNextSequence(buffer, index)) {
-                return new SequenceCheck(Verdict.DUPLICATE, batch.baseOffset, batch.appendTimeMs);
-            }
-        }
-        return new SequenceCheck(Verdict.OUT_OF_ORDER);
+        return window.checkSequence(
+                buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
+                baseSequence,
+                getNextSequence(buffer, index));
     }
 
     /** Returns the last append time of the {@code maxCount} producers that appended last, newest first. */
     public Map<Long, Long> findLastAppendTimes(int maxCount) {
         Map<Long, Long> timesMs = new LinkedHashMap<>();
-        List<Map.Entry<StateKey, ProducerState>> entries = new ArrayList<>(states.entrySet());
-        for (int index = entries.size() - 1; index >= 0 && timesMs.size() < maxCount; index--) {
-            Map.Entry<StateKey, ProducerState> entry = entries.get(index);
-            timesMs.putIfAbsent(
-                    entry.getKey().producerId, entry.getValue().batches.getLast().appendTimeMs);
+        List<Producer> oldestFirst = new ArrayList<>(producers.values());
+        for (int index = oldestFirst.size() - 1; index >= 0 && timesMs.size() < maxCount; index--) {
+            timesMs.put(oldestFirst.get(index).id, oldestFirst.get(index).lastAppendTimeMs);
         }
         return timesMs;
     }
@@ -102,29 +99,46 @@ public final class ProducerTable {
         if (!hasSequence(buffer, index)) {
             return;
         }
-        StateKey key = new StateKey(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET), batch.slot());
-        short producerEpoch = buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET);
-        ProducerState state = states.remove(key);
-        if (state == null || state.producerEpoch != producerEpoch) {
-            state = new ProducerState(producerEpoch, new ArrayDeque<>(RETAINED_BATCH_COUNT));
-        } else if (state.batches.size() == RETAINED_BATCH_COUNT) {
-            state.batches.removeFirst();
+        Producer producer = markNewest(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET));
+        SequenceWindow window = producer.windowsBySlot.get(batch.slot());
+        boolean changed = window == null || batch.timestampMs() > producer.lastAppendTimeMs;
+        if (window == null) {
+            window = new SequenceWindow();
+            producer.windowsBySlot.put(batch.slot(), window);
+            windowCount++;
         }
-        int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
-        state.batches.add(
-                new RecentBatch(baseSequence, getNextSequence(buffer, index), batch.baseOffset(), batch.timestampMs()));
-        states.put(key, state);
-        evictStates(batch.timestampMs() - EXPIRY_MS);
+        window.addBatch(
+                buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
+                buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),
+                getNextSequence(buffer, index),
+                batch.baseOffset(),
+                batch.timestampMs());
+        if (changed) {
+            producer.lastAppendTimeMs = batch.timestampMs();
+            evictProducers(batch.timestampMs() - EXPIRY_MS);
+        }
     }
 
-    private void evictStates(long minAppendTimeMs) {
-        for (var oldestFirst = states.entrySet().iterator(); oldestFirst.hasNext(); ) {
-            Map.Entry<StateKey, ProducerState> oldest = oldestFirst.next();
-            if (oldest.getValue().batches.getLast().appendTimeMs >= minAppendTimeMs
-                    && states.size() <= MAX_STATE_COUNT) {
+    /** Moves the producer to the end of the order, and creates it if needed. */
+    private Producer markNewest(long producerId) {
+        Producer producer = newestProducer;
+        if (producer == null || producer.id != producerId) {
+            Producer known = producers.remove(producerId);
+            producer = known == null ? new Producer(producerId) : known;
+            producers.put(producerId, producer);
+            newestProducer = producer;
+        }
+        return producer;
+    }
+
+    private void evictProducers(long minAppendTimeMs) {
+        for (Iterator<Producer> oldestFirst = producers.values().iterator(); producers.size() > 1; ) {
+            Producer oldest = oldestFirst.next();
+            if (oldest.lastAppendTimeMs >= minAppendTimeMs && windowCount <= MAX_WINDOW_COUNT) {
                 return;
             }
-            forgottenProducers.add(oldest.getKey().producerId);
+            forgottenProducers.add(oldest.id);
+            windowCount -= oldest.windowsBySlot.size();
             oldestFirst.remove();
         }
     }
@@ -134,28 +148,24 @@ public final class ProducerTable {
         if (formatVersion >= 2) {
             table.forgottenProducers = ForgottenProducers.read(input);
         }
-        for (int stateCount = input.readInt(); stateCount > 0; stateCount--) {
-            StateKey key = new StateKey(input.readLong(), input.readInt());
-            ProducerState state = new ProducerState(input.readShort(), new ArrayDeque<>(RETAINED_BATCH_COUNT));
-            for (int batchCount = input.readByte(); batchCount > 0; batchCount--) {
-                state.batches.add(
-                        new RecentBatch(input.readInt(), input.readInt(), input.readLong(), input.readLong()));
-            }
-            table.states.put(key, state);
+        table.windowCount = input.readInt();
+        for (int windowIndex = 0; windowIndex < table.windowCount; windowIndex++) {
+            Producer producer = table.markNewest(input.readLong());
+            int slot = input.readInt();
+            SequenceWindow window = SequenceWindow.read(input);
+            producer.windowsBySlot.put(slot, window);
+            producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
         }
         return table;
     }
 
     void write(ByteBuf output) {
         forgottenProducers.write(output);
-        output.writeInt(states.size());
-        states.forEach((key, state) -> {
-            output.writeLong(key.producerId).writeInt(key.slot);
-            output.writeShort(state.producerEpoch).writeByte(state.batches.size());
-            for (RecentBatch batch : state.batches) {
-                output.writeInt(batch.baseSequence).writeInt(batch.nextSequence);
-                output.writeLong(batch.baseOffset).writeLong(batch.appendTimeMs);
+        output.writeInt(windowCount);
+        for (Producer producer : producers.values()) {
+            for (var window : producer.windowsBySlot.entries()) {
+                window.value().write(output.writeLong(producer.id).writeInt(window.key()));
             }
-        });
+        }
     }
 }

@@ -74,11 +74,16 @@ public final class SegmentIndex {
         runsInMemory = false;
     }
 
+    /** The run of {@code slot}, which may be empty, in a segment whose runs are in memory. */
+    BatchRun getRun(int slot) {
+        return new BatchRun(slot, slot < runs.length ? runs[slot] : NO_RUN, getBatchCount(slot));
+    }
+
     /** Yields the non-empty run of {@code slot}, possibly inside the call, or null if the index file is damaged. */
     void readRun(ShardFiles files, int slot, Consumer<@Nullable BatchRun> callback) {
         int batchCount = batchCounts[slot];
         if (runsInMemory) {
-            callback.accept(new BatchRun(slot, runs[slot], batchCount));
+            callback.accept(getRun(slot));
             return;
         }
         long offset = summaryBytes;
@@ -114,7 +119,7 @@ public final class SegmentIndex {
         summaryBytes = output.writerIndex();
         output.ensureWritable(runBytes);
         for (int slot = 0; slot < runs.length; slot++) {
-            new BatchRun(slot, runs[slot], batchCounts[slot]).write(output);
+            getRun(slot).write(output);
         }
         return output;
     }

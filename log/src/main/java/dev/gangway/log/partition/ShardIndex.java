@@ -73,6 +73,13 @@ public final class ShardIndex {
         return clockMs;
     }
 
+    /** Whether no sealed segment has a batch that {@code query} selects. */
+    boolean startsInOpenSegment(BatchQuery query) {
+        return segments.size() == 1
+                || (segments.size() > 1
+                        && !query.isReached(segments.get(segments.size() - 2).getEndBounds()));
+    }
+
     public List<SegmentIndex> getSegments() {
         return Collections.unmodifiableList(segments);
     }

@@ -38,11 +38,7 @@ public final class ShardState {
                 newSegment = new SegmentIndex(
                         position, job.findOldestUndecidedPosition(position), partitions.copyDecidedBounds());
             }
-            case INPUT_BATCH -> {
-                StoredBatch batch = partitions.decideBatch(partitions.addBatch(body, position));
-                producers.addBatch(batch, body, (int) (batch.position() - position));
-                batches = List.of(batch);
-            }
+            case INPUT_BATCHES -> batches = addInputBatches(body, position);
             case EVENTS -> events = readEvents(body, Entries.getClockMs(entry));
             case JOB_BATCHES -> job.addBatches(body, position, partitions);
             case FENCE -> batches = job.fenceAttempt(body, partitions);
@@ -55,6 +51,16 @@ public final class ShardState {
         endPosition = position + entry.readableBytes();
         return new EntryEffect(
                 endPosition, clockMs, job.getAttempt(), job.getCommittedEpoch(), logStart, batches, events, newSegment);
+    }
+
+    private List<StoredBatch> addInputBatches(ByteBuf body, long entryPosition) {
+        List<StoredBatch> batches = new ArrayList<>();
+        while (body.isReadable()) {
+            StoredBatch batch = partitions.decideBatch(partitions.addBatch(body, entryPosition));
+            producers.addBatch(batch, body, (int) (batch.position() - entryPosition));
+            batches.add(batch);
+        }
+        return batches;
     }
 
     private List<LogEvent> readEvents(ByteBuf body, long timeMs) {

@@ -7,10 +7,8 @@ import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +20,8 @@ public final class StoredBatchReader {
     public static final int NO_LEADER_EPOCH = -1;
 
     private static final int MAX_SEGMENTS_PER_READ = 512;
+
+    private static final Result NO_BATCHES = new Result(Unpooled.EMPTY_BUFFER, null);
 
     private final ShardFiles files;
     private final ShardLog log;
@@ -37,15 +37,11 @@ public final class StoredBatchReader {
     }
 
     public void readBatches(BatchQuery query, Consumer<@Nullable Result> callback) {
-        findBatches(query, batches -> {
-            if (batches == null) {
-                callback.accept(null);
-            } else if (batches.isEmpty()) {
-                callback.accept(new Result(Unpooled.EMPTY_BUFFER, null));
-            } else {
-                readData(batches, callback);
-            }
-        });
+        if (index.startsInOpenSegment(query)) {
+            readData(selectBatches(query, List.of(index.getOpenSegment().getRun(query.slot()))), callback);
+        } else {
+            findBatches(query, batches -> readData(batches, callback));
+        }
     }
 
     /** Finds the first batch with a timestamp of at least {@code timestampMs}; the list is empty if there is none. */
@@ -77,10 +73,10 @@ public final class StoredBatchReader {
     private List<SegmentIndex> selectSegments(BatchQuery query) {
         List<SegmentIndex> segments = index.getSegments();
         int slot = query.slot();
-        int firstIndex = findFirstIndex(segments.size(), segmentIndex -> {
-            PartitionBounds bounds = segments.get(segmentIndex).getEndBounds();
-            return query.isReached(bounds.getEndOffset(slot), bounds.getMaxTimestampMs(slot));
-        });
+        int firstIndex = BinarySearch.findFirstIndex(
+                0,
+                segments.size(),
+                segmentIndex -> query.isReached(segments.get(segmentIndex).getEndBounds()));
         List<SegmentIndex> selected = new ArrayList<>();
         long byteCount = 0;
         for (SegmentIndex segment : segments.subList(firstIndex, segments.size())) {
@@ -100,11 +96,7 @@ public final class StoredBatchReader {
         List<StoredBatch> batches = new ArrayList<>();
         long byteCount = 0;
         for (BatchRun run : runs) {
-            int firstIndex = findFirstIndex(run.batchCount(), batchIndex -> {
-                StoredBatch batch = run.getBatch(batchIndex);
-                return query.isReached(batch.endOffset(), batch.timestampMs());
-            });
-            for (int batchIndex = firstIndex; batchIndex < run.batchCount(); batchIndex++) {
+            for (int batchIndex = run.findFirstIndex(query); batchIndex < run.batchCount(); batchIndex++) {
                 StoredBatch batch = run.getBatch(batchIndex);
                 byteCount += batch.size();
                 if (batch.timestampMs() > query.maxTimestampMs()
@@ -117,32 +109,27 @@ public final class StoredBatchReader {
         return batches;
     }
 
-    /** Binary search for the first index that satisfies a monotonic condition; {@code count} if none does. */
-    private static int findFirstIndex(int count, IntPredicate condition) {
-        int low = 0;
-        int high = count;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (condition.test(middle)) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
+    private void readData(@Nullable List<StoredBatch> batches, Consumer<@Nullable Result> callback) {
+        if (batches == null || batches.isEmpty()) {
+            callback.accept(batches == null ? null : NO_BATCHES);
+            return;
         }
-        return low;
-    }
-
-    private void readData(List<StoredBatch> batches, Consumer<@Nullable Result> callback) {
         long[] positions = new long[batches.size()];
         int[] sizes = new int[batches.size()];
-        Arrays.setAll(positions, batchIndex -> batches.get(batchIndex).position());
-        Arrays.setAll(sizes, batchIndex -> batches.get(batchIndex).size());
-        boolean cached = log.isCached(positions[0]);
+        for (int batchIndex = 0; batchIndex < positions.length; batchIndex++) {
+            positions[batchIndex] = batches.get(batchIndex).position();
+            sizes[batchIndex] = batches.get(batchIndex).size();
+        }
+        StoredBatch lastBatch = batches.get(batches.size() - 1);
+        if (log.isCached(positions[0])) {
+            callback.accept(new Result(log.copyCachedRanges(positions, sizes), lastBatch));
+            return;
+        }
         log.readRanges(positions, sizes, data -> {
             if (data == null) {
                 callback.accept(null);
-            } else if (cached || verifyBatches(batches, data)) {
-                callback.accept(new Result(data, batches.get(batches.size() - 1)));
+            } else if (verifyBatches(batches, data)) {
+                callback.accept(new Result(data, lastBatch));
             } else {
                 data.release();
                 callback.accept(null);

@@ -190,7 +190,7 @@ public final class Leader {
         EntryType type = Entries.getType(entry);
         store.append(entry);
         // Only batches are frequent. Readers or an election wait for most other entries.
-        if (type == EntryType.INPUT_BATCH || type == EntryType.JOB_BATCHES) {
+        if (type == EntryType.INPUT_BATCHES || type == EntryType.JOB_BATCHES) {
             flushes.scheduleFlush();
         } else {
             flushes.scheduleImmediateFlush();

@@ -1,16 +1,21 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +51,8 @@ final class InputWriter {
     private long lastAdvanceNs;
     private boolean refreshing;
 
+    private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
+
     InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId) {
         node = services.node();
         clock = services.clock();
@@ -60,41 +67,71 @@ final class InputWriter {
         lastAdvanceNs = lastOutageNs - MAX_CLOCK_AGE_NS;
     }
 
-    /** Does not release {@code batch}. */
-    void produce(long connectionId, int partition, ByteBuf batch, Consumer<PartitionService.ProduceResult> callback) {
-        if (!absentProducerTimesMs.isEmpty()) {
-            absentProducerTimesMs.remove(batch.getLong(batch.readerIndex() + RecordBatches.PRODUCER_ID_OFFSET));
+    /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
+    void produce(long connectionId, List<ProducedBatch> batches) {
+        BitSet partitions = new BitSet();
+        int firstIndex = 0;
+        for (int index = 0; index < batches.size(); index++) {
+            int partition = batches.get(index).partition();
+            if (partitions.get(partition)) {
+                appendEntry(connectionId, batches.subList(firstIndex, index));
+                partitions.clear();
+                firstIndex = index;
+            }
+            partitions.set(partition);
         }
-        int slot = state.getPartitions().findSlot(topicId, partition);
-        ProducerTable.SequenceCheck check = state.getProducers().checkSequence(slot, batch, batch.readerIndex());
-        switch (check.verdict()) {
-            case OUT_OF_ORDER -> callback.accept(createRefusal(PartitionService.Status.OUT_OF_ORDER_SEQUENCE));
-            case STALE_EPOCH -> callback.accept(createRefusal(PartitionService.Status.STALE_PRODUCER_EPOCH));
-            case DUPLICATE -> acknowledgeBatch(check.baseOffset(), check.appendTimeMs(), callback);
-            case NEXT -> {
-                long baseOffset = state.getPartitions().getNextOffset(slot);
-                acknowledgeBatch(baseOffset, appendBatch(connectionId, partition, baseOffset, batch), callback);
+        appendEntry(connectionId, batches.subList(firstIndex, batches.size()));
+    }
+
+    static ProduceResult createRefusal(Status status) {
+        return new ProduceResult(status, -1, -1);
+    }
+
+    /** Appends those of {@code batches} that are next in their sequence, and answers all of them. */
+    private void appendEntry(long connectionId, List<ProducedBatch> batches) {
+        int bodyBytes = 0;
+        for (ProducedBatch batch : batches) {
+            bodyBytes += PartitionTable.BATCH_PREFIX_BYTES + batch.data().readableBytes();
+            if (!absentProducerTimesMs.isEmpty()) {
+                absentProducerTimesMs.remove(
+                        batch.data().getLong(batch.data().readerIndex() + RecordBatches.PRODUCER_ID_OFFSET));
             }
         }
-    }
-
-    static PartitionService.ProduceResult createRefusal(PartitionService.Status status) {
-        return new PartitionService.ProduceResult(status, -1, -1);
-    }
-
-    private void acknowledgeBatch(long baseOffset, long timeMs, Consumer<PartitionService.ProduceResult> callback) {
-        leader.awaitCommit(committed -> callback.accept(
-                committed
-                        ? new PartitionService.ProduceResult(PartitionService.Status.OK, baseOffset, timeMs)
-                        : createRefusal(PartitionService.Status.NOT_LEADER)));
-    }
-
-    /** Returns the append time. */
-    private long appendBatch(long connectionId, int partition, long baseOffset, ByteBuf batch) {
         long timeMs = advanceClock();
-        ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCH, 2 * Integer.BYTES + batch.readableBytes());
+        ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
+        List<Answer> refusals = new ArrayList<>();
+        List<Answer> acknowledgements = new ArrayList<>(batches.size());
+        for (ProducedBatch batch : batches) {
+            int slot = state.getPartitions().findSlot(topicId, batch.partition());
+            ProducerTable.SequenceCheck check = state.getProducers()
+                    .checkSequence(slot, batch.data(), batch.data().readerIndex());
+            switch (check.verdict()) {
+                case OUT_OF_ORDER ->
+                    refusals.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
+                case STALE_EPOCH ->
+                    refusals.add(new Answer(batch.callback(), createRefusal(Status.STALE_PRODUCER_EPOCH)));
+                case DUPLICATE ->
+                    acknowledgements.add(new Answer(
+                            batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
+                case NEXT -> {
+                    long baseOffset = state.getPartitions().getNextOffset(slot);
+                    writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                    acknowledgements.add(
+                            new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
+                }
+            }
+        }
+        // Even without a batch, the entry carries the time that advanceClock has accounted for.
+        leader.append(entry, timeMs);
+        leader.awaitCommit(committed -> acknowledgements.forEach(
+                answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+        refusals.forEach(answer -> answer.callback.accept(answer.result));
+    }
+
+    private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {
+        int partition = batch.partition();
         int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
-        entry.writeBytes(batch, batch.readerIndex(), batch.readableBytes());
+        entry.writeBytes(batch.data(), batch.data().readerIndex(), batch.data().readableBytes());
         if (!ProducerTable.hasSequence(entry, index)) {
             entry.setLong(index + RecordBatches.PRODUCER_ID_OFFSET, createProducerId(connectionId));
             entry.setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, -1);
@@ -116,8 +153,6 @@ final class InputWriter {
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
         entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
         entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));
-        leader.append(entry, timeMs);
-        return timeMs;
     }
 
     /** The identity of a producer without an id. The random incarnation separates nodes and restarts. */

@@ -15,7 +15,7 @@ import io.netty.util.collection.LongObjectHashMap;
 
 /** Builds the entries of a job's shard during one term: workers' batches, fences and epoch commits. */
 final class JobWriter {
-    private static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
+
     private static final int MAX_BODY_BYTES = Entries.MAX_BYTES - Entries.HEADER_BYTES - 2 * Long.BYTES;
 
     private final Leader leader;
@@ -49,7 +49,8 @@ final class JobWriter {
     void appendBatches(LogRequest.Append request, ByteBuf payload) {
         int batchCount = request.partitions().length;
         ByteBuf entry = leader.allocateEntry(
-                EntryType.JOB_BATCHES, 2 * Long.BYTES + batchCount * BATCH_PREFIX_BYTES + payload.readableBytes());
+                EntryType.JOB_BATCHES,
+                2 * Long.BYTES + batchCount * PartitionTable.BATCH_PREFIX_BYTES + payload.readableBytes());
         entry.writeLong(request.epoch()).writeInt(request.memberIndex()).writeInt(batchCount);
         LongObjectHashMap<Long> nextOffsetByKey = new LongObjectHashMap<>(2 * batchCount);
         for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
@@ -74,7 +75,7 @@ final class JobWriter {
     /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
     static void validatePayload(LogRequest.Append request, ByteBuf payload) {
         int batchCount = request.partitions().length;
-        if (payload.readableBytes() + (long) batchCount * BATCH_PREFIX_BYTES > MAX_BODY_BYTES) {
+        if (payload.readableBytes() + (long) batchCount * PartitionTable.BATCH_PREFIX_BYTES > MAX_BODY_BYTES) {
             throw new MalformedFrameException(
                     "append of " + payload.readableBytes() + " bytes exceeds " + MAX_BODY_BYTES);
         }

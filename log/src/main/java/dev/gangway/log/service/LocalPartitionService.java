@@ -9,9 +9,12 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -48,22 +51,36 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public void produce(
-            long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
-        TopicInfo topic = findTopic(topicId, partition);
-        Shard shard = topic == null ? null : shards.findShard(topic.findShardId(partition));
+    public void produce(long connectionId, int topicId, List<ProducedBatch> batches) {
+        Map<Integer, List<ProducedBatch>> batchesByShardId = new TreeMap<>();
+        for (ProducedBatch batch : batches) {
+            TopicInfo topic = findTopic(topicId, batch.partition());
+            if (topic == null || topic.kind() != TopicKind.INPUT) {
+                batch.callback().accept(InputWriter.createRefusal(Status.UNKNOWN_PARTITION));
+            } else {
+                batchesByShardId
+                        .computeIfAbsent(topic.findShardId(batch.partition()), shardId -> new ArrayList<>())
+                        .add(batch);
+            }
+        }
+        batchesByShardId.forEach((shardId, shardBatches) -> produceToShard(connectionId, shardId, shardBatches));
+    }
+
+    private void produceToShard(long connectionId, int shardId, List<ProducedBatch> batches) {
+        Shard shard = shards.findShard(shardId);
         Leader leader = shard == null ? null : shard.getServingLeader();
         InputWriter writer = shard == null ? null : shard.getInputWriter();
-        if (topic == null || topic.kind() != TopicKind.INPUT) {
-            callback.accept(InputWriter.createRefusal(Status.UNKNOWN_PARTITION));
-        } else if (shard == null || leader == null || writer == null || !leader.hasCapacity()) {
-            callback.accept(InputWriter.createRefusal(Status.NOT_LEADER));
+        if (shard == null || leader == null || writer == null || !leader.hasCapacity()) {
+            refuseBatches(batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
-            callback.accept(InputWriter.createRefusal(Status.NO_SPACE));
+            refuseBatches(batches, Status.NO_SPACE);
         } else {
-            writer.produce(connectionId, partition, batch, callback);
+            writer.produce(connectionId, batches);
         }
-        batch.release();
+    }
+
+    private static void refuseBatches(List<ProducedBatch> batches, Status status) {
+        batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 
     @Override
@@ -152,12 +169,7 @@ final class LocalPartitionService implements PartitionService {
 
     private @Nullable TopicInfo findTopic(int topicId, int partition) {
         TopicInfo topic = shards.findTopic(topicId);
-        return topic != null
-                        && topic.kind() != TopicKind.CHANGELOG
-                        && partition >= 0
-                        && partition < topic.partitionCount()
-                ? topic
-                : null;
+        return topic != null && topic.kind() != TopicKind.CHANGELOG && topic.hasPartition(partition) ? topic : null;
     }
 
     private @Nullable Leader findLeader(int topicId, int partition) {

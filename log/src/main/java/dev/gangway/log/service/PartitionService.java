@@ -4,6 +4,7 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,20 @@ public interface PartitionService {
     LogTopology getTopology();
 
     /**
-     * Appends one record batch of a producer to an input topic, and answers once a majority has synced it. The caller has
-     * validated structure and checksum, and passes ownership of {@code batch}. The service checks the sequence number,
-     * and sets offset, append time, flags and checksum. Batches passed during one event loop task share a write.
+     * Appends one request's record batches to an input topic, and answers each once a majority has synced it. The caller
+     * has validated structure and checksum, and keeps ownership of the batches, which are not read after the call. The
+     * service checks the sequence number, and sets offset, append time, flags and checksum.
      *
-     * @param connectionId identifies the producer if the batch has no producer id
+     * @param connectionId identifies the producer if a batch has no producer id
      */
-    void produce(long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback);
+    void produce(long connectionId, int topicId, List<ProducedBatch> batches);
+
+    /** Appends a request of one batch, of which it takes ownership. */
+    default void produce(
+            long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
+        produce(connectionId, topicId, List.of(new ProducedBatch(partition, batch, callback)));
+        batch.release();
+    }
 
     /**
      * Reports the end of a connection that has produced.
@@ -63,6 +71,8 @@ public interface PartitionService {
         STALE_PRODUCER_EPOCH,
         OFFSET_OUT_OF_RANGE
     }
+
+    record ProducedBatch(int partition, ByteBuf data, Consumer<ProduceResult> callback) {}
 
     record ProduceResult(Status status, long baseOffset, long appendTimeMs) {}
 

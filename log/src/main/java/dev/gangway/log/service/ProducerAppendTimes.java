@@ -21,6 +21,10 @@ final class ProducerAppendTimes {
 
     private static final class Producer {
         final long[] appendTimesMs;
+
+        /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
+        long oldestAppendMs;
+
         long lastAppendMs;
         long connectionId;
 
@@ -43,10 +47,15 @@ final class ProducerAppendTimes {
         producer.appendTimesMs[partition - firstPartition] = timeMs;
         producer.lastAppendMs = timeMs;
         producer.connectionId = connectionId;
-        for (long appendTimeMs : producer.appendTimesMs) {
-            if (timeMs - appendTimeMs > ALL_PARTITIONS_PERIOD_MS) {
-                return false;
+        if (timeMs - producer.oldestAppendMs > ALL_PARTITIONS_PERIOD_MS) {
+            long oldestMs = timeMs;
+            for (long appendTimeMs : producer.appendTimesMs) {
+                if (timeMs - appendTimeMs > ALL_PARTITIONS_PERIOD_MS) {
+                    return false;
+                }
+                oldestMs = Math.min(oldestMs, appendTimeMs);
             }
+            producer.oldestAppendMs = oldestMs;
         }
         return true;
     }

@@ -29,6 +29,10 @@ final class Shard {
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
     private @Nullable JobWriter jobWriter;
+
+    /** As of the last tick or commit: the check reads the clock, and a fetch would repeat it for every partition. */
+    private boolean leaderResponsive;
+
     private boolean hasSpace = true;
     private long notifiedBatchCount = -1;
     private long retentionNs;
@@ -78,6 +82,7 @@ final class Shard {
         Leader leader = replica.getLeader();
         Leader elected =
                 leader != null && leader.isElected() && services.clock().isReady() ? leader : null;
+        leaderResponsive = elected != null && elected.isResponsive();
         if (elected != electedLeader) {
             electedLeader = elected;
             boolean input = getInfo().kind() == TopicKind.INPUT;
@@ -151,7 +156,7 @@ final class Shard {
     /** Null unless this node is the elected leader and a majority answers it. */
     @Nullable
     Leader getServingLeader() {
-        return electedLeader != null && electedLeader.isResponsive() ? electedLeader : null;
+        return leaderResponsive && electedLeader != null && electedLeader.isElected() ? electedLeader : null;
     }
 
     /** Whether this node is in an election that will probably finish soon. */
@@ -172,8 +177,7 @@ final class Shard {
     boolean hasPartition(int topicId, int partition) {
         for (TopicInfo topic : topics) {
             if (topic.id() == topicId) {
-                return partition >= 0
-                        && partition < topic.partitionCount()
+                return topic.hasPartition(partition)
                         && topic.findShardId(partition) == getInfo().id();
             }
         }

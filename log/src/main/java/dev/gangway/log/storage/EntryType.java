@@ -8,8 +8,8 @@ public enum EntryType {
     CLOCK(1),
     /** Body: the incarnation of a recovering replica, which is healthy once it holds this entry and it is committed. */
     JOIN(2),
-    /** Body: topic id, partition, one record batch of a producer. */
-    INPUT_BATCH(3),
+    /** Body: topic id, partition and record batch for each batch of a producer's request. Version 1 has one batch. */
+    INPUT_BATCHES(3),
     /** Body: whether an outage precedes the entry, then the ids of closed producers. */
     EVENTS(4),
     /** Body: epoch, member index, batch count, then topic id, partition and record batch for each. */

@@ -168,11 +168,7 @@ public final class ShardLog {
 
     private void readGroup(long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
         if (cache.contains(positions[0])) {
-            ByteBuf output = allocator.buffer(Arrays.stream(lengths).sum());
-            for (int index = 0; index < positions.length; index++) {
-                cache.copyRange(positions[index], lengths[index], output);
-            }
-            callback.accept(output);
+            callback.accept(copyCachedRanges(positions, lengths));
             return;
         }
         files.readRanges(findSegmentBase(positions[0]), positions, lengths, data -> {
@@ -181,6 +177,19 @@ public final class ShardLog {
             }
             callback.accept(data);
         });
+    }
+
+    /** Like {@link #readRanges}, if the first range is cached. */
+    public ByteBuf copyCachedRanges(long[] positions, int[] lengths) {
+        int byteCount = 0;
+        for (int length : lengths) {
+            byteCount += length;
+        }
+        ByteBuf output = allocator.buffer(byteCount);
+        for (int index = 0; index < positions.length; index++) {
+            cache.copyRange(positions[index], lengths[index], output);
+        }
+        return output;
     }
 
     /** Requests a repair of the segment that contains {@code position}, unless retention has deleted it. */

@@ -1,6 +1,5 @@
 package dev.gangway.log.warmup;
 
-import java.util.function.Consumer;
 import dev.gangway.log.LogNode;
 import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.kafka.KafkaEndpoint;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A leader and a follower of one input and one output topic, and the part of a coordinator that they need. */
 final class ScratchCluster {

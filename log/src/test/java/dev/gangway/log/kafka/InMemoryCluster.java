@@ -155,6 +155,12 @@ final class InMemoryCluster {
         }
 
         @Override
+        public void produce(long connectionId, int topicId, List<ProducedBatch> batches) {
+            batches.forEach(batch -> produce(
+                    connectionId, topicId, batch.partition(), batch.data().retain(), batch.callback()));
+        }
+
+        @Override
         public void produce(
                 long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
             if (getOffsetRange(topicId, partition).status() != Status.OK) {

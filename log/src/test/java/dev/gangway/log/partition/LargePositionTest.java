@@ -43,7 +43,7 @@ class LargePositionTest implements ShardLog.Listener {
             ByteBuf batch = TestBatches.create(-1, -1, -1, RECORDS_PER_BATCH, index, index, 0)
                     .setLong(RecordBatches.BASE_OFFSET_OFFSET, firstOffset + (long) index * RECORDS_PER_BATCH)
                     .setInt(RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
-            ByteBuf entry = allocateEntry(EntryType.INPUT_BATCH)
+            ByteBuf entry = allocateEntry(EntryType.INPUT_BATCHES)
                     .writeInt(TOPIC_ID)
                     .writeInt(0)
                     .writeBytes(batch);

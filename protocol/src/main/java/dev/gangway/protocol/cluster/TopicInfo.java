@@ -19,6 +19,10 @@ public record TopicInfo(
     /** Limits the topic only by its kind's share of the disk. */
     public static final long DISK_SHARE = -1;
 
+    public boolean hasPartition(int partition) {
+        return partition >= 0 && partition < partitionCount;
+    }
+
     /** Each shard holds one contiguous range of partitions. */
     public int findShardId(int partition) {
         return shardIds.get((int) ((long) partition * shardIds.size() / partitionCount));

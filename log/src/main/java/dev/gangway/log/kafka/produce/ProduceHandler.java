@@ -6,11 +6,14 @@ import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.ProduceResult;
+import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -22,6 +25,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Handles Produce and InitProducerId. A response always waits for a majority's sync, also with {@code acks=1}. */
 public final class ProduceHandler {
@@ -59,44 +63,42 @@ public final class ProduceHandler {
         for (TopicProduceData topic : request.getBody().topicData()) {
             TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
             response.responses().add(topicResponse);
+            List<ProducedBatch> batches = new ArrayList<>(topic.partitionData().size());
+            TopicInfo info = views.getView().findTopic(topic.name());
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse result = new PartitionProduceResponse()
                         .setIndex(partition.index())
                         .setBaseOffset(-1);
                 topicResponse.partitionResponses().add(result);
-                appendBatch(request, topic.name(), partition, result, countdown);
+                try {
+                    checkWritable(request, info, partition.index());
+                    batches.add(new ProducedBatch(partition.index(), validateBatch(request, partition), produced -> {
+                        copyResult(produced, result);
+                        countdown.completePart();
+                    }));
+                    countdown.addPart();
+                } catch (ApiException e) {
+                    result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+                }
+            }
+            if (info != null) {
+                service.produce(request.getConnectionId(), info.id(), batches);
             }
         }
         countdown.completePart();
     }
 
-    private void appendBatch(
-            KafkaRequest<ProduceRequestData> request,
-            String topicName,
-            PartitionProduceData partition,
-            PartitionProduceResponse response,
-            Countdown countdown) {
-        TopicInfo topic;
-        ByteBuf batch;
-        try {
-            topic = findWritableTopic(request, topicName, partition.index());
-            if (partition.records() == null) {
-                throw Errors.INVALID_RECORD.exception("records is null");
-            }
-            batch = request.sliceRecords(partition.records());
-            validator.validate(batch);
-        } catch (ApiException e) {
-            response.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
-            return;
+    private ByteBuf validateBatch(KafkaRequest<ProduceRequestData> request, PartitionProduceData partition) {
+        if (partition.records() == null) {
+            throw Errors.INVALID_RECORD.exception("records is null");
         }
-        countdown.addPart();
-        service.produce(request.getConnectionId(), topic.id(), partition.index(), batch.retain(), result -> {
-            copyResult(result, response);
-            countdown.completePart();
-        });
+        ByteBuf batch = request.sliceRecords(partition.records());
+        validator.validate(batch);
+        return batch;
     }
 
-    private TopicInfo findWritableTopic(KafkaRequest<ProduceRequestData> request, String name, int partition) {
+    private static void checkWritable(
+            KafkaRequest<ProduceRequestData> request, @Nullable TopicInfo topic, int partition) {
         if (!request.hasRole(Role.PRODUCE)) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the certificate does not grant the role produce");
         }
@@ -107,15 +109,13 @@ public final class ProduceHandler {
         if (acks < -1 || acks > 1) {
             throw Errors.INVALID_REQUIRED_ACKS.exception("acks=" + acks + " must be -1, 0 or 1");
         }
-        TopicInfo topic = views.getView().findTopicOfPartition(name, partition);
-        if (topic == null) {
+        if (topic == null || !topic.hasPartition(partition)) {
             throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
         }
         if (topic.kind() != TopicKind.INPUT) {
             throw Errors.POLICY_VIOLATION.exception(
-                    "topic=" + name + " is the output of a job, and only that job can write to it");
+                    "topic=" + topic.name() + " is the output of a job, and only that job can write to it");
         }
-        return topic;
     }
 
     private static void copyResult(ProduceResult result, PartitionProduceResponse response) {

@@ -55,7 +55,7 @@ public final class ClusterView {
     /** Null unless the topic exists and has {@code partition}. */
     public @Nullable TopicInfo findTopicOfPartition(String name, int partition) {
         TopicInfo topic = findTopic(name);
-        return topic != null && partition >= 0 && partition < topic.partitionCount() ? topic : null;
+        return topic != null && topic.hasPartition(partition) ? topic : null;
     }
 
     public @Nullable ShardInfo findShard(int shardId) {

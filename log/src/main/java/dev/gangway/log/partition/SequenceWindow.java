@@ -1,0 +1,88 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.partition.ProducerTable.SequenceCheck;
+import dev.gangway.log.partition.ProducerTable.Verdict;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The last batches of one producer in one partition.
+ *
+ * <p>Layout: a ring of three longs for each batch: base sequence in the high half with the next sequence in the low
+ * half, base offset, and append time. An append allocates nothing.
+ */
+final class SequenceWindow {
+    /** A Kafka producer has at most this many batches of a partition in flight. */
+    private static final int MAX_BATCH_COUNT = 5;
+
+    private static final int FIELD_COUNT = 3;
+
+    private final long[] fields = new long[MAX_BATCH_COUNT * FIELD_COUNT];
+    private short producerEpoch;
+
+    /** The batches of {@link #producerEpoch}, including those that the ring has dropped. */
+    private long batchCount;
+
+    SequenceCheck checkSequence(short batchEpoch, int baseSequence, int nextSequence) {
+        if (batchEpoch != producerEpoch) {
+            if (batchEpoch < producerEpoch) {
+                return SequenceCheck.STALE_EPOCH;
+            }
+            return baseSequence == 0 ? SequenceCheck.NEXT : SequenceCheck.OUT_OF_ORDER;
+        }
+        if (baseSequence == (int) fields[getFieldIndex(batchCount - 1)]) {
+            return SequenceCheck.NEXT;
+        }
+        for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
+            int index = getFieldIndex(batchNumber);
+            if (fields[index] == packSequences(baseSequence, nextSequence)) {
+                return new SequenceCheck(Verdict.DUPLICATE, fields[index + 1], fields[index + 2]);
+            }
+        }
+        return SequenceCheck.OUT_OF_ORDER;
+    }
+
+    void addBatch(short batchEpoch, int baseSequence, int nextSequence, long baseOffset, long appendTimeMs) {
+        if (batchEpoch != producerEpoch) {
+            producerEpoch = batchEpoch;
+            batchCount = 0;
+        }
+        int index = getFieldIndex(batchCount++);
+        fields[index] = packSequences(baseSequence, nextSequence);
+        fields[index + 1] = baseOffset;
+        fields[index + 2] = appendTimeMs;
+    }
+
+    long getLastAppendTimeMs() {
+        return fields[getFieldIndex(batchCount - 1) + 2];
+    }
+
+    static SequenceWindow read(ByteBuf input) {
+        SequenceWindow window = new SequenceWindow();
+        short producerEpoch = input.readShort();
+        for (int count = input.readByte(); count > 0; count--) {
+            window.addBatch(producerEpoch, input.readInt(), input.readInt(), input.readLong(), input.readLong());
+        }
+        return window;
+    }
+
+    void write(ByteBuf output) {
+        output.writeShort(producerEpoch).writeByte((int) (batchCount - getFirstBatchNumber()));
+        for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
+            int index = getFieldIndex(batchNumber);
+            output.writeLong(fields[index]).writeLong(fields[index + 1]).writeLong(fields[index + 2]);
+        }
+    }
+
+    private long getFirstBatchNumber() {
+        return Math.max(0, batchCount - MAX_BATCH_COUNT);
+    }
+
+    private static int getFieldIndex(long batchNumber) {
+        return (int) (batchNumber % MAX_BATCH_COUNT) * FIELD_COUNT;
+    }
+
+    /** Sequence numbers are not negative. */
+    private static long packSequences(int baseSequence, int nextSequence) {
+        return (long) baseSequence << Integer.SIZE | nextSequence;
+    }
+}
