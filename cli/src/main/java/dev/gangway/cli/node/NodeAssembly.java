@@ -39,6 +39,9 @@ public final class NodeAssembly {
 
     private static final int MAX_LOG_IO_THREADS = 4;
 
+    /** About two seconds of a node's share of 2M events/s. A reader that is further behind needs a system call per batch. */
+    private static final long MAX_LOG_CACHE_BYTES = 256 << 20;
+
     private final NodeConfig config;
     private final Path baseDirectory;
     private final @Nullable TlsCredentials credentials;
@@ -93,6 +96,9 @@ public final class NodeAssembly {
                         addPortOffset(kafkaAddress, NodeConfig.LOG_INTERNAL_PORT_OFFSET),
                         kafkaAddress,
                         config.listControlAddresses())
+                .withCacheBytes(Math.max(
+                        LogNodeConfig.DEFAULT_CACHE_BYTES,
+                        Math.min(Runtime.getRuntime().maxMemory() / 8, MAX_LOG_CACHE_BYTES)))
                 .withDiskLimitBytes(
                         config.diskLimit() == null
                                 ? LogNodeConfig.NO_DISK_LIMIT

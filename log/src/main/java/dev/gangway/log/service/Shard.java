@@ -98,12 +98,15 @@ final class Shard {
     }
 
     /** {@code cacheLimitBytes} applies to a leader; a follower caches only what it has not yet written. */
-    void tick(long cacheLimitBytes) {
-        replica.tick();
+    void setCacheLimitBytes(long cacheLimitBytes) {
         ShardStore store = replica.getStore();
         if (store != null) {
             store.getLog().setCacheLimitBytes(replica.getLeader() == null ? 0 : cacheLimitBytes);
         }
+    }
+
+    void tick() {
+        replica.tick();
         if (replica.getLeader() != null) {
             handleChange();
         }

@@ -89,6 +89,7 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         deletedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
         assignment.jobs().forEach(this::applyCommit);
+        divideCache();
     }
 
     private void assignShard(ShardInfo info, List<TopicInfo> topics, List<RetentionPin> pins) {
@@ -139,11 +140,16 @@ final class ShardRegistry implements PeerHandler.Node {
         services.budget().update(getReplicas());
         services.outages().tick(findAvailableShardIds());
         services.absentProducers().tick(findAbsentProducerIds());
+        shards.values().forEach(Shard::tick);
+        divideCache();
+    }
+
+    private void divideCache() {
         long leaderCount = shards.values().stream()
                 .filter(shard -> shard.getReplica().getLeader() != null)
                 .count();
         for (Shard shard : shards.values()) {
-            shard.tick(config.cacheBytes() / Math.max(1, leaderCount));
+            shard.setCacheLimitBytes(config.cacheBytes() / Math.max(1, leaderCount));
         }
     }
 

@@ -34,7 +34,8 @@ public final class LogWarmUp {
     private LogWarmUp(Network network, ScratchCluster cluster, int roundCount, Runnable completionListener) {
         this.roundCount = roundCount;
         this.completionListener = completionListener;
-        this.network = network; requests = new SampleRequests(network.getAllocator());
+        this.network = network;
+        requests = new SampleRequests(network.getAllocator());
         this.cluster = cluster;
         producer = connect(ScratchCluster.LEADER.kafkaAddress(), frame -> {});
         consumer = connect(ScratchCluster.LEADER.kafkaAddress(), this::checkRows);
@@ -47,8 +48,10 @@ public final class LogWarmUp {
      */
     public static void start(EventLoop loop, ByteBufAllocator allocator, int roundCount, Runnable completionListener) {
         Network network = new InMemoryNetwork(loop, allocator);
-        loop.execute(() -> new ScratchCluster(new Environment(loop, network),
-            cluster -> new LogWarmUp(network, cluster, roundCount, completionListener).sendHandshake()).start());
+        loop.execute(() -> new ScratchCluster(
+                        new Environment(loop, network),
+                        cluster -> new LogWarmUp(network, cluster, roundCount, completionListener).sendHandshake())
+                .start());
     }
 
     private Connection connect(Address address, Consumer<ByteBuf> responseHandler) {
