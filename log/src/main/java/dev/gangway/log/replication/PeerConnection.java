@@ -65,7 +65,7 @@ final class PeerConnection implements Connection.Listener {
         if (connection == null) {
             payload.release();
         } else {
-            connection.send(message.encode(node.getAllocator(), payload));
+            connection.send(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
         }
     }
 

@@ -67,7 +67,7 @@ public final class PeerHandler implements Connection.Listener {
     }
 
     private void send(PeerMessage message, ByteBuf payload) {
-        connection.send(message.encode(node.getAllocator(), payload));
+        connection.send(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
     }
 
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */

@@ -84,8 +84,8 @@ public sealed interface PeerMessage {
             implements PeerMessage {}
 
     /** Takes ownership of {@code payload}. */
-    default ByteBuf encode(ByteBufAllocator allocator, ByteBuf payload) {
-        ByteBuf header = CODEC.encode(allocator, this);
+    static ByteBuf encodeFrame(PeerMessage message, ByteBufAllocator allocator, ByteBuf payload) {
+        ByteBuf header = CODEC.encode(allocator, message);
         if (!payload.isReadable()) {
             payload.release();
             return header;
