@@ -130,7 +130,7 @@ final class StallMonitor {
 
     /** While a worker is excluded, general packet loss is as likely as a second broken link. */
     private long findBrokenLinkTimeoutMs() {
-        if (membership.countExcluded(membership.getWorkers()) > 0) {
+        if (membership.getExclusions().countExcluded(membership.getWorkers()) > 0) {
             return Math.max(STALL_TIMEOUT_MS, computeOutlierTimeoutMs());
         }
         long timeoutMs = (completeEpoch < firstEpoch ? 2 : 1) * BROKEN_LINK_TIMEOUT_MS;
@@ -191,7 +191,7 @@ final class StallMonitor {
         String logNodeId = requireNonNull(logNodes.findMostVotedNode());
         boolean leadersCanMove = membership.getLogNodes().size() > 1
                 && logNodes.countNodes() == 1
-                && membership.countExcluded(membership.getLogNodes()) == 0;
+                && membership.getExclusions().countExcluded(membership.getLogNodes()) == 0;
         if (!leadersCanMove && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         }
@@ -207,7 +207,7 @@ final class StallMonitor {
     private void sampleBottleneck(boolean commitsAreSlow) {
         String workerId = slowWorkers.addSample(commitsAreSlow);
         // If a worker is already excluded and another is slow, the work is more likely the cause than the workers.
-        if (workerId != null && membership.countExcluded(membership.getWorkers()) == 0) {
+        if (workerId != null && membership.getExclusions().countExcluded(membership.getWorkers()) == 0) {
             membership.getExclusions().recordFault(workerId, Exclusions.Fault.SLOW, "was slow for 10 s");
         }
     }
@@ -220,7 +220,7 @@ final class StallMonitor {
                 .map(Session::getNodeId)
                 .filter(workerId -> !exclusions.isExcluded(workerId))
                 .toList();
-        if (slowIds.isEmpty() || !membership.mayExcludeSlowNode(membership.getWorkers())) {
+        if (slowIds.isEmpty() || !membership.getExclusions().mayExcludeSlowNode(membership.getWorkers())) {
             return null;
         }
         String cause = "answers far more slowly than its peers";

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import java.util.Collection;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.ExclusionRecord;
@@ -87,7 +88,18 @@ public final class Exclusions {
         return findExclusion(nodeId) != null;
     }
 
-    public void clearFaults(Transaction transaction, String nodeId) {
+        public long countExcluded(Collection<? extends Session> nodes) {
+        return nodes.stream()
+                .filter(node -> isExcluded(node.getNodeId()))
+                .count();
+    }
+
+    /** The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the limit. */
+    public boolean mayExcludeSlowNode(Collection<? extends Session> peers) {
+        return countExcluded(peers) < Math.max(1, peers.size() / 4);
+    }
+
+public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
         transaction.add(new Change.DeleteExclusion(nodeId));
     }

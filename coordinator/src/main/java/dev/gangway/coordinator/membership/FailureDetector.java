@@ -23,7 +23,7 @@ final class FailureDetector {
     private static final long MAX_ADAPTIVE_TIMEOUT_MS = 3_000;
     private static final int GAP_FACTOR = 3;
     private static final long GAP_PERIOD_MS = 5_000;
-    private static final long IDLE_TIMEOUT_MS = 3_000;
+    private static final long IDLE_TIMEOUT_MS = 4_000;
     private static final long WARM_UP_TIMEOUT_MS = 1_200;
     private static final long WARM_UP_TIMEOUT_PER_NODE_MS = 25;
 

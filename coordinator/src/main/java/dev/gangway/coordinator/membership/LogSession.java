@@ -71,8 +71,9 @@ public final class LogSession extends Session {
                 .orElse(0);
     }
 
-    @Override
-    boolean isBusy() {
+    @Override boolean isIdle() { return false; }
+
+@Override boolean isBusy() {
         return true;
     }
 }

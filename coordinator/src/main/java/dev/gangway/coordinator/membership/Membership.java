@@ -83,7 +83,7 @@ public final class Membership {
                 .filter(node -> node.info().alive())
                 .forEach(node -> awaitedNodeIds.add(node.id()));
         clock.repeat(LeaderClock.TICK_MS, this::detectFailures);
-        clock.repeat(CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / 2, this::sendHeartbeats);
+        clock.repeat(Session.HEARTBEAT_CHECK_INTERVAL_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
     }
 
     public Exclusions getExclusions() {
@@ -142,17 +142,6 @@ public final class Membership {
         return detector.getLongestTimeoutMs();
     }
 
-    public long countExcluded(Collection<? extends Session> nodes) {
-        return nodes.stream()
-                .filter(node -> exclusions.isExcluded(node.getNodeId()))
-                .count();
-    }
-
-    /** The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the limit. */
-    public boolean mayExcludeSlowNode(Collection<? extends Session> peers) {
-        return countExcluded(peers) < Math.max(1, peers.size() / 4);
-    }
-
     public void excludeWorkers(String host, Exclusions.Fault fault, String cause) {
         listLiveWorkers(host).forEach(worker -> exclusions.recordFault(worker.getNodeId(), fault, cause));
     }
@@ -180,7 +169,7 @@ public final class Membership {
             removeSession(previous);
         }
         addSession(session);
-        session.send(new CoordinatorMessage.Heartbeat(clock.getWallClockMs()));
+        session.send(new CoordinatorMessage.Heartbeat(clock.getWallClockMs(), false));
         if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
             graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
             if (session.isBusy()) {
@@ -350,10 +339,4 @@ public final class Membership {
         return heardCount < silentCount + overdueCount;
     }
 
-    private void sendHeartbeats() {
-        List<Session> idle = sessions.values().stream()
-                .filter(session -> !session.resetSentFlag())
-                .toList();
-        Session.broadcast(idle, new CoordinatorMessage.Heartbeat(clock.getWallClockMs()));
-    }
 }

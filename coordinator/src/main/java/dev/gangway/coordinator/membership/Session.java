@@ -1,5 +1,8 @@
 package dev.gangway.coordinator.membership;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import io.netty.buffer.ByteBuf;
@@ -7,14 +10,18 @@ import java.util.Collection;
 
 /** The session of one node process with this leader. A silent session stays open for a while, but is not alive. */
 public abstract sealed class Session permits WorkerSession, LogSession {
-    private final NodeConnection connection;
+    private static final int CHECKS_PER_HEARTBEAT = 2;
+static final long HEARTBEAT_CHECK_INTERVAL_MS = CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / CHECKS_PER_HEARTBEAT;
+private static final int CHECKS_PER_IDLE_HEARTBEAT = (int) (CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS / HEARTBEAT_CHECK_INTERVAL_MS);
+
+private final NodeConnection connection;
     private final String nodeId;
     private final long incarnation;
     private final String host;
     private final Liveness liveness;
     private final DelayHistory roundTrips = new DelayHistory();
     private int unansweredProbeCount;
-    private boolean sentSinceCheck;
+    private int checksUntilHeartbeat;
     private long clockOffsetMs;
 
     Session(NodeConnection connection, String nodeId, long incarnation, String host, long nowMs) {
@@ -31,7 +38,19 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         sendToAll(sessions, message);
     }
 
-    /** A probe does not replace a heartbeat, which carries the time. */
+    /** Runs every {@link #HEARTBEAT_CHECK_INTERVAL_MS}, and sends to the sessions that have had no other message. */
+static void sendDueHeartbeats(Collection<Session> sessions, long wallClockMs) {
+List<Session> active = new ArrayList<>();
+List<Session> idle = new ArrayList<>();
+for (Session session : sessions) {
+if (--session.checksUntilHeartbeat <= 0) {
+session.checksUntilHeartbeat = session.isIdle() ? CHECKS_PER_IDLE_HEARTBEAT : CHECKS_PER_HEARTBEAT;
+(session.isIdle() ? idle : active).add(session); } }
+sendToAll(active, new CoordinatorMessage.Heartbeat(wallClockMs, false));
+sendToAll(idle, new CoordinatorMessage.Heartbeat(wallClockMs, true));
+}
+
+/** A probe does not replace a heartbeat, which carries the time. */
     static void sendProbe(Collection<? extends Session> sessions, CoordinatorMessage.Probe probe) {
         for (Session session : sessions) {
             session.unansweredProbeCount++;
@@ -101,18 +120,13 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         roundTrips.addSample(nowMs, (double) roundTripNs / 1e6);
     }
 
-    final void setClockOffsetMs(long offsetMs) {
+    /** Whether heartbeats may be rare in both directions. */
+abstract boolean isIdle();
+
+final void setClockOffsetMs(long offsetMs) {
         clockOffsetMs = offsetMs;
     }
 
-    /** Returns whether anything was sent since the last call. */
-    final boolean resetSentFlag() {
-        boolean sent = sentSinceCheck;
-        sentSinceCheck = false;
-        return sent;
-    }
 
-    private void markSent() {
-        sentSinceCheck = true;
-    }
+private void markSent() { checksUntilHeartbeat = CHECKS_PER_HEARTBEAT; }
 }

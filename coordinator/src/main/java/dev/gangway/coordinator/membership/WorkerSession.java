@@ -34,8 +34,9 @@ public final class WorkerSession extends Session {
         return heldAttempts;
     }
 
-    @Override
-    boolean isBusy() {
+    @Override boolean isIdle() { return heldAttempts.isEmpty(); }
+
+@Override boolean isBusy() {
         for (HeldAttempt attempt : heldAttempts.values()) {
             if (!attempt.stopped()) {
                 return true;

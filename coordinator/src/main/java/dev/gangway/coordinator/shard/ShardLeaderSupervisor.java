@@ -104,7 +104,7 @@ public final class ShardLeaderSupervisor {
         for (Session node : membership.getDelays().findSlowLogNodes()) {
             String nodeId = node.getNodeId();
             if (isAcceptableLeader(nodeId)
-                    && membership.mayExcludeSlowNode(membership.getLogNodes())
+                    && membership.getExclusions().mayExcludeSlowNode(membership.getLogNodes())
                     && store.getProposed().getShards().stream()
                             .anyMatch(shard -> shard.leader().equals(nodeId))) {
                 membership

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.shard;
 
+import dev.gangway.coordinator.membership.WorkerSession;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
@@ -46,8 +47,7 @@ public final class TopologyPublisher {
     public void publishTopology(Session session) {
         if (session instanceof LogSession logSession) {
             sendAssignment(List.of(logSession));
-        } else {
-            sendTopology(List.of(session));
+        } else if (((WorkerSession) session).getRegistration().topologyVersion() < store.getCommitted().getTopologyVersion()) { sendTopology(List.of(session));
         }
     }
 

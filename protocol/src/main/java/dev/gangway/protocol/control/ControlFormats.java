@@ -1,5 +1,8 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.control.CoordinatorMessage.Heartbeat;
+import dev.gangway.protocol.control.CoordinatorMessage.Probe;
+import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.readInts;
 import static dev.gangway.protocol.wire.BinaryFormat.writeBytes;
@@ -11,7 +14,7 @@ import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
 import dev.gangway.protocol.wire.BinaryFormat;
 
-/** The formats of the messages that every worker exchanges in every epoch. A change needs a new {@link #VERSION}. */
+/** The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new {@link #VERSION}. */
 final class ControlFormats {
     static final int VERSION = 2;
 
@@ -54,5 +57,11 @@ final class ControlFormats {
                     EMIT_POSITION.readList(in),
                     readInts(in)));
 
-    private ControlFormats() {}
+    static final BinaryFormat<Heartbeat> HEARTBEAT = new BinaryFormat<>(Heartbeat.class, (out, heartbeat) -> out.writeLong(heartbeat.wallClockMs()).writeBoolean(heartbeat.idle()), in -> new Heartbeat(in.readLong(), in.readBoolean()));
+
+static final BinaryFormat<Probe> PROBE = new BinaryFormat<>(Probe.class, (out, probe) -> out.writeLong(probe.timeNs()), in -> new Probe(in.readLong()));
+
+static final BinaryFormat<ProbeReply> PROBE_REPLY = new BinaryFormat<>(ProbeReply.class, (out, reply) -> out.writeLong(reply.timeNs()), in -> new ProbeReply(in.readLong()));
+
+private ControlFormats() {}
 }

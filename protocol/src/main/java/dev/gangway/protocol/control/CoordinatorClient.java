@@ -22,12 +22,13 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the event loop of the environment.
  */
 public final class CoordinatorClient implements CoordinatorSession {
-    /** The longest interval between two messages of the active coordinator. */
+    /** The longest interval between two messages of the active coordinator, unless the session is idle. */
     public static final long COORDINATOR_HEARTBEAT_INTERVAL_MS = 200;
 
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
     private static final long TICK_MS = 200;
     private static final int SILENT_TICK_LIMIT = 4;
+private static final int IDLE_SILENT_TICK_LIMIT = 2;
     private static final long RECONNECT_DELAY_MS = 20;
     private static final long SLOW_RECONNECT_DELAY_MS = 250;
     private static final int FAST_RECONNECT_COUNT = 150;
@@ -39,7 +40,9 @@ public final class CoordinatorClient implements CoordinatorSession {
     private final Listener listener;
     private Address address;
     private @Nullable Connection connection;
-    private int silentTickCount;
+    private EventLoop.@Nullable Timer tickTimer;
+private boolean idle;
+private int silentTickCount;
     private int failedConnectionCount;
 
     public CoordinatorClient(Environment environment, List<Address> coordinators, Listener listener) {
@@ -56,8 +59,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     /** The listener is not called before this method returns. */
     public void start() {
         loop.execute(() -> {
-            connect();
-            checkSilence();
+            connect(); scheduleTick();
         });
     }
 
@@ -73,7 +75,7 @@ public final class CoordinatorClient implements CoordinatorSession {
         }
     }
 
-    private void connect() {
+    private void connect() { setIdle(false);
         silentTickCount = 0;
         connection = network.connect(address, new Connection.Listener() {
             @Override
@@ -97,22 +99,25 @@ public final class CoordinatorClient implements CoordinatorSession {
             failedConnectionCount = 0;
             if (message instanceof CoordinatorMessage.Probe probe) {
                 send(new NodeMessage.ProbeReply(probe.timeNs()));
-            } else {
-                listener.onMessage(message);
-            }
+            } else { setIdle(message instanceof CoordinatorMessage.Heartbeat heartbeat && heartbeat.idle()); listener.onMessage(message); }
         }
     }
 
-    private void checkSilence() {
-        if (connection != null && ++silentTickCount > SILENT_TICK_LIMIT) {
-            LOG.info("Coordinator {} was silent for {} ms", address, SILENT_TICK_LIMIT * TICK_MS);
-            send(new NodeMessage.Reconnecting());
-            reconnect(null);
-        }
-        loop.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::checkSilence);
-    }
+    private void setIdle(boolean newIdle) {
+if (idle != newIdle) { idle = newIdle; scheduleTick(); } }
 
-    private void reconnect(@Nullable Address leaderAddress) {
+private void scheduleTick() {
+if (tickTimer != null) { tickTimer.cancel(); }
+tickTimer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_HEARTBEAT_INTERVAL_MS : TICK_MS), this::checkSilence); }
+
+private void checkSilence() {
+if (connection != null && ++silentTickCount > (idle ? IDLE_SILENT_TICK_LIMIT : SILENT_TICK_LIMIT)) {
+LOG.info("Coordinator {} is silent", address);
+send(new NodeMessage.Reconnecting());
+reconnect(null); }
+scheduleTick(); }
+
+private void reconnect(@Nullable Address leaderAddress) {
         if (connection != null) {
             connection.close();
             connection = null;

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CoordinatorMessage {
     MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.CLOSE_EPOCH),
+            List.of(ControlFormats.CLOSE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE),
             List.of(
                     NotLeader.class,
-                    Heartbeat.class,
                     Topology.class,
                     LogAssignment.class,
                     Committed.class,
@@ -25,14 +24,17 @@ public sealed interface CoordinatorMessage {
                     Abort.class,
                     Preload.class,
                     Reply.class,
-                    WarmUp.class,
-                    Probe.class));
+                    WarmUp.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
 
-    /** Begins a session, and keeps an otherwise silent one open. */
-    record Heartbeat(long wallClockMs) implements CoordinatorMessage {}
+    /**
+ * Begins a session, and keeps an otherwise silent one open.
+ *
+ * @param idle whether the next message may take until {@link CoordinatorSession#IDLE_HEARTBEAT_INTERVAL_MS}
+ */
+record Heartbeat(long wallClockMs, boolean idle) implements CoordinatorMessage {}
 
     /** Measures how quickly the node's event loop answers. {@code timeNs} is a time of the coordinator. */
     record Probe(long timeNs) implements CoordinatorMessage {}

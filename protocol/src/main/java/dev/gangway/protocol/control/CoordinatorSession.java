@@ -4,8 +4,8 @@ package dev.gangway.protocol.control;
 public interface CoordinatorSession {
     long HEARTBEAT_INTERVAL_MS = 100;
 
-    /** Of a worker that holds no attempt. */
-    long IDLE_HEARTBEAT_INTERVAL_MS = 500;
+    /** In both directions, for a worker that holds no attempt. */
+long IDLE_HEARTBEAT_INTERVAL_MS = 1_000;
 
     /** Drops {@code message} while no connection is open; the node repeats what matters in {@code onConnect}. */
     void send(NodeMessage message);

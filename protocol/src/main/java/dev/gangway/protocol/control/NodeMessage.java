@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface NodeMessage {
     MessageCodec<NodeMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.EPOCH_PREPARED),
+            List.of(ControlFormats.EPOCH_PREPARED, ControlFormats.PROBE_REPLY),
             List.of(
                     RegisterWorker.class,
                     RegisterLogNode.class,
@@ -29,8 +29,7 @@ public sealed interface NodeMessage {
                     DeleteTopic.class,
                     StoreMembership.class,
                     Reconnecting.class,
-                    Restored.class,
-                    ProbeReply.class));
+                    Restored.class));
 
     /** The first message of a session. */
     sealed interface Registration extends NodeMessage {
@@ -38,10 +37,11 @@ public sealed interface NodeMessage {
     }
 
     /**
-     * Opens a worker's session. The coordinator answers with the topology, and repeats what it expects of the worker.
+     * Opens a worker's session. The coordinator answers with any newer topology, and repeats what it expects of the worker.
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop
+     * @param topologyVersion of the newest topology that the worker has, or -1
      * @param attempts the attempts that the worker holds; the coordinator aborts the outdated ones
      */
     record RegisterWorker(
@@ -50,8 +50,7 @@ public sealed interface NodeMessage {
             String host,
             int slotCount,
             List<Address> loopAddresses,
-            long memoryLimitBytes,
-            List<Long> attempts)
+            long memoryLimitBytes, long topologyVersion, List<Long> attempts)
             implements Registration {}
 
     /**

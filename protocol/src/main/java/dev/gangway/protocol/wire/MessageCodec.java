@@ -1,5 +1,10 @@
 package dev.gangway.protocol.wire;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
@@ -25,7 +30,12 @@ public final class MessageCodec<M> {
     /** Fits most messages; the buffer grows for the others. */
     private static final int INITIAL_MESSAGE_BYTES = 256;
 
-    private static final ObjectMapper MAPPER = new CBORMapper();
+    /** Writes each record as an array, since field names would be most of a deployment or a topology. */
+private static final ObjectMapper MAPPER = new CBORMapper().setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
+private static final long serialVersionUID = 1L;
+
+@Override public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+return annotated instanceof AnnotatedClass && annotated.getRawType().isRecord() ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY) : super.findFormat(annotated); } });
 
     private final int version;
     private final List<BinaryFormat<? extends M>> formats;
