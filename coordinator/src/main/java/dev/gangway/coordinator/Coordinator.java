@@ -46,7 +46,7 @@ public final class Coordinator {
         redirector = new NodeRedirector(environment.loop(), this::findLeaderAddress);
         stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
-        stateMachine.setLeaderChangeListener(redirector::handleLeaderChange);
+        stateMachine.setLeaderChangeListener(() -> redirector.handleLeaderChange(leader != null));
         adminService = new DispatchingAdminService(environment.loop(), this::getLeaderService);
     }
 
@@ -101,7 +101,7 @@ public final class Coordinator {
         LeaderTerm ended = requireNonNull(leader);
         leader = null;
         LOG.info("Coordinator {} is no longer active", config.nodeId());
-        ended.getMembership().redirectAll(findLeaderAddress());
+        ended.getMembership().redirectAll(redirector);
         ended.getAdminService().failPendingCommands(createNotLeaderException());
     }
 
@@ -122,7 +122,7 @@ public final class Coordinator {
     }
 
     private @Nullable Address findLeaderAddress() {
-        String leaderId = leader != null ? config.nodeId() : findOtherLeaderId();
+        String leaderId = findOtherLeaderId();
         return leaderId == null ? null : config.addresses().get(leaderId);
     }
 

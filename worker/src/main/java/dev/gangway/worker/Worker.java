@@ -39,7 +39,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private final Map<Long, HeldAttempt> attemptsByJobId = new TreeMap<>();
     private EventLoop.@Nullable Timer heartbeatTimer;
     private long heartbeatCount;
-private long topologyVersion = -1;
+    private long topologyVersion = -1;
 
     public Worker(WorkerConfig config, Environment control, List<Environment> dataEnvironments) {
         this.config = config;
@@ -77,7 +77,9 @@ private long topologyVersion = -1;
                 config.host(),
                 config.slotCount(),
                 config.loopAddresses(),
-                config.memoryLimitBytes(), topologyVersion, attempts));
+                config.memoryLimitBytes(),
+                topologyVersion,
+                attempts));
         attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::send));
     }
 
@@ -89,7 +91,8 @@ private long topologyVersion = -1;
                 long jobId = held.getJobId();
                 dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.closeEpoch(jobId, close)));
             });
-        } else if (message instanceof CoordinatorMessage.Topology topology) { topologyVersion = Math.max(topologyVersion, topology.topology().version());
+        } else if (message instanceof CoordinatorMessage.Topology topology) {
+            topologyVersion = Math.max(topologyVersion, topology.topology().version());
             dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.updateTopology(topology.topology())));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
             prepareAttempt(prepare.deployment());

@@ -202,10 +202,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leaderId) {
-        if (!leaderId.equals(member.getPeerId())) {
-            endSession();
-            relayUnlessDetached(() -> relay.announceFollowing(PeerIds.getNodeId(leaderId.toString())));
-        }
+        endSession();
+        // A replica that has won has no leader to name until its session begins.
+        String nodeId = leaderId.equals(member.getPeerId()) ? null : PeerIds.getNodeId(leaderId.toString());
+        relayUnlessDetached(() -> relay.announceFollowing(nodeId));
     }
 
     /** Ends this incarnation's effect on the state machine, whatever Ratis's threads still do. */

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.membership;
 
-import java.util.Collection;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.ExclusionRecord;
@@ -8,6 +7,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,10 +88,8 @@ public final class Exclusions {
         return findExclusion(nodeId) != null;
     }
 
-        public long countExcluded(Collection<? extends Session> nodes) {
-        return nodes.stream()
-                .filter(node -> isExcluded(node.getNodeId()))
-                .count();
+    public long countExcluded(Collection<? extends Session> nodes) {
+        return nodes.stream().filter(node -> isExcluded(node.getNodeId())).count();
     }
 
     /** The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the limit. */
@@ -99,7 +97,7 @@ public final class Exclusions {
         return countExcluded(peers) < Math.max(1, peers.size() / 4);
     }
 
-public void clearFaults(Transaction transaction, String nodeId) {
+    public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
         transaction.add(new Change.DeleteExclusion(nodeId));
     }

@@ -71,9 +71,13 @@ public final class LogSession extends Session {
                 .orElse(0);
     }
 
-    @Override boolean isIdle() { return false; }
+    @Override
+    boolean isIdle() {
+        return false;
+    }
 
-@Override boolean isBusy() {
+    @Override
+    boolean isBusy() {
         return true;
     }
 }

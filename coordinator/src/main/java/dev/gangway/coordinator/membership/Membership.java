@@ -3,10 +3,8 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
-import dev.gangway.runtime.Address;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -83,7 +81,9 @@ public final class Membership {
                 .filter(node -> node.info().alive())
                 .forEach(node -> awaitedNodeIds.add(node.id()));
         clock.repeat(LeaderClock.TICK_MS, this::detectFailures);
-        clock.repeat(Session.HEARTBEAT_CHECK_INTERVAL_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
+        clock.repeat(
+                Session.HEARTBEAT_CHECK_INTERVAL_MS,
+                () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
     }
 
     public Exclusions getExclusions() {
@@ -180,8 +180,8 @@ public final class Membership {
     }
 
     /** Ends the term: sends every node to the next leader. */
-    public void redirectAll(@Nullable Address leaderAddress) {
-        sessions.values().forEach(session -> session.getConnection().redirect(leaderAddress));
+    public void redirectAll(NodeRedirector redirector) {
+        sessions.values().forEach(session -> redirector.redirectSession(session.getConnection()));
     }
 
     private boolean isLagging(String nodeId) {
@@ -338,5 +338,4 @@ public final class Membership {
         long heardCount = sessions.values().stream().filter(Session::isAlive).count() - silentCount;
         return heardCount < silentCount + overdueCount;
     }
-
 }

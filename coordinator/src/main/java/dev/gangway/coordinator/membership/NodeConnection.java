@@ -9,6 +9,7 @@ import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class NodeConnection implements Connection.Listener {
     private static final long REGISTRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long CLOSE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_PENDING_BYTES = 64 << 20;
+    private static final int MAX_DEFERRED_MESSAGE_COUNT = 1024;
 
     /** Receives the messages that follow the registration. */
     interface Handler {
@@ -30,6 +32,7 @@ public final class NodeConnection implements Connection.Listener {
     private final Connection connection;
     private final BiConsumer<NodeConnection, NodeMessage.Registration> registrar;
     private final EventLoop.Timer registrationTimer;
+    private final ArrayDeque<NodeMessage> deferredMessages = new ArrayDeque<>();
     private @Nullable Handler handler;
     private boolean ended;
 
@@ -49,11 +52,22 @@ public final class NodeConnection implements Connection.Listener {
         if (ended) {
             return;
         }
-        if (handler == null && !connection.hasRole(Role.NODE)) {
+        boolean first = handler == null && deferredMessages.isEmpty();
+        if (first && !connection.hasRole(Role.NODE)) {
             throw new MalformedFrameException("the peer's certificate lacks role=" + Role.NODE);
         }
         NodeMessage message = NodeMessage.CODEC.decode(frame);
-        NodeMessageValidator.validateMessage(message, handler == null);
+        NodeMessageValidator.validateMessage(message, first);
+        if (deferredMessages.isEmpty()) {
+            dispatchMessage(message);
+        } else if (deferredMessages.size() < MAX_DEFERRED_MESSAGE_COUNT) {
+            deferredMessages.add(message);
+        } else {
+            ignoreMessages();
+        }
+    }
+
+    private void dispatchMessage(NodeMessage message) {
         if (handler == null) {
             registrationTimer.cancel();
             registrar.accept(this, (NodeMessage.Registration) message);
@@ -87,6 +101,23 @@ public final class NodeConnection implements Connection.Listener {
 
     void ignoreMessages() {
         ended = true;
+        deferredMessages.clear();
+    }
+
+    /** Keeps {@code registration} and the messages that follow it, until they are resumed or the node is redirected. */
+    void deferRegistration(NodeMessage.Registration registration) {
+        deferredMessages.add(registration);
+    }
+
+    /** Passes the deferred messages to the registrar and its handler. Returns false if the connection has ended. */
+    boolean resumeRegistration() {
+        if (ended) {
+            return false;
+        }
+        while (!ended && !deferredMessages.isEmpty()) {
+            dispatchMessage(deferredMessages.remove());
+        }
+        return true;
     }
 
     void accept(Handler newHandler) {

@@ -6,22 +6,21 @@ import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the nodes that register with a follower to the active coordinator.
+ * Sends the nodes that are connected to a follower to the active coordinator.
  *
- * <p>A node that returns at once has not found that coordinator, so an election is probably under way. The answers are then
- * delayed until another coordinator is active. Otherwise every node would poll all coordinators with new connections,
- * which slows the election, and would be up to one round of polls late.
+ * <p>An election is probably under way if no leader is known, or if a node returns at once from the known one. Answers are
+ * then delayed until another coordinator is active, and if that is this one, the nodes keep their connections. Otherwise
+ * every node would poll all coordinators with new connections, which slows the election.
  */
 public final class NodeRedirector {
-    /** Below the time after which a node leaves a silent coordinator. This one may be isolated from the next leader. */
-    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** About one election. This coordinator may be isolated from the next leader, so the nodes must then try another. */
+    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long RETURN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_TRACKED_NODE_COUNT = 4096;
@@ -31,9 +30,8 @@ public final class NodeRedirector {
     private final Set<String> redirectedNodeIds = new HashSet<>();
     private final List<NodeConnection> delayedConnections = new ArrayList<>();
     private EventLoop.@Nullable Timer delayTimer;
-    private @Nullable Address announcedAddress;
 
-    /** {@code leaderAddress} returns the address of the active coordinator, which may be this one, or null. */
+    /** {@code leaderAddress} returns the address of another coordinator that is active, or null. */
     public NodeRedirector(EventLoop loop, Supplier<@Nullable Address> leaderAddress) {
         this.loop = loop;
         this.leaderAddress = leaderAddress;
@@ -45,32 +43,49 @@ public final class NodeRedirector {
         }
         boolean returned =
                 redirectedNodeIds.size() < MAX_TRACKED_NODE_COUNT && !redirectedNodeIds.add(registration.nodeId());
-        if (!returned && delayTimer == null) {
+        if (returned || delayTimer != null || leaderAddress.get() == null) {
+            connection.deferRegistration(registration);
+            delayAnswer(connection);
+        } else {
             connection.redirect(leaderAddress.get());
-            return;
         }
+    }
+
+    /** Takes over the connection of a session whose term has ended. */
+    public void redirectSession(NodeConnection connection) {
         connection.ignoreMessages();
+        if (leaderAddress.get() == null) {
+            delayAnswer(connection);
+        } else {
+            connection.redirect(leaderAddress.get());
+        }
+    }
+
+    /** {@code active} is whether this coordinator is the new leader. */
+    public void handleLeaderChange(boolean active) {
+        if (active || leaderAddress.get() != null) {
+            redirectedNodeIds.clear();
+            answerDelayedNodes(active);
+        }
+    }
+
+    private void delayAnswer(NodeConnection connection) {
         delayedConnections.add(connection);
         if (delayTimer == null) {
-            delayTimer = loop.schedule(MAX_DELAY_NS, this::redirectDelayedNodes);
+            delayTimer = loop.schedule(MAX_DELAY_NS, () -> answerDelayedNodes(false));
         }
     }
 
-    public void handleLeaderChange() {
-        Address address = leaderAddress.get();
-        if (address != null && !Objects.equals(address, announcedAddress)) {
-            redirectedNodeIds.clear();
-            redirectDelayedNodes();
-        }
-        announcedAddress = address;
-    }
-
-    private void redirectDelayedNodes() {
+    private void answerDelayedNodes(boolean active) {
         if (delayTimer != null) {
             delayTimer.cancel();
             delayTimer = null;
         }
-        delayedConnections.forEach(connection -> connection.redirect(leaderAddress.get()));
+        for (NodeConnection connection : delayedConnections) {
+            if (!active || !connection.resumeRegistration()) {
+                connection.redirect(leaderAddress.get());
+            }
+        }
         delayedConnections.clear();
     }
 }

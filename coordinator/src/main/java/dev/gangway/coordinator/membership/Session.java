@@ -1,20 +1,22 @@
 package dev.gangway.coordinator.membership;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 
 /** The session of one node process with this leader. A silent session stays open for a while, but is not alive. */
 public abstract sealed class Session permits WorkerSession, LogSession {
     private static final int CHECKS_PER_HEARTBEAT = 2;
-static final long HEARTBEAT_CHECK_INTERVAL_MS = CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / CHECKS_PER_HEARTBEAT;
-private static final int CHECKS_PER_IDLE_HEARTBEAT = (int) (CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS / HEARTBEAT_CHECK_INTERVAL_MS);
+    static final long HEARTBEAT_CHECK_INTERVAL_MS =
+            CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / CHECKS_PER_HEARTBEAT;
+    private static final int CHECKS_PER_IDLE_HEARTBEAT =
+            (int) (CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS / HEARTBEAT_CHECK_INTERVAL_MS);
 
-private final NodeConnection connection;
+    private final NodeConnection connection;
     private final String nodeId;
     private final long incarnation;
     private final String host;
@@ -39,18 +41,20 @@ private final NodeConnection connection;
     }
 
     /** Runs every {@link #HEARTBEAT_CHECK_INTERVAL_MS}, and sends to the sessions that have had no other message. */
-static void sendDueHeartbeats(Collection<Session> sessions, long wallClockMs) {
-List<Session> active = new ArrayList<>();
-List<Session> idle = new ArrayList<>();
-for (Session session : sessions) {
-if (--session.checksUntilHeartbeat <= 0) {
-session.checksUntilHeartbeat = session.isIdle() ? CHECKS_PER_IDLE_HEARTBEAT : CHECKS_PER_HEARTBEAT;
-(session.isIdle() ? idle : active).add(session); } }
-sendToAll(active, new CoordinatorMessage.Heartbeat(wallClockMs, false));
-sendToAll(idle, new CoordinatorMessage.Heartbeat(wallClockMs, true));
-}
+    static void sendDueHeartbeats(Collection<Session> sessions, long wallClockMs) {
+        List<Session> active = new ArrayList<>();
+        List<Session> idle = new ArrayList<>();
+        for (Session session : sessions) {
+            if (--session.checksUntilHeartbeat <= 0) {
+                session.checksUntilHeartbeat = session.isIdle() ? CHECKS_PER_IDLE_HEARTBEAT : CHECKS_PER_HEARTBEAT;
+                (session.isIdle() ? idle : active).add(session);
+            }
+        }
+        sendToAll(active, new CoordinatorMessage.Heartbeat(wallClockMs, false));
+        sendToAll(idle, new CoordinatorMessage.Heartbeat(wallClockMs, true));
+    }
 
-/** A probe does not replace a heartbeat, which carries the time. */
+    /** A probe does not replace a heartbeat, which carries the time. */
     static void sendProbe(Collection<? extends Session> sessions, CoordinatorMessage.Probe probe) {
         for (Session session : sessions) {
             session.unansweredProbeCount++;
@@ -121,12 +125,13 @@ sendToAll(idle, new CoordinatorMessage.Heartbeat(wallClockMs, true));
     }
 
     /** Whether heartbeats may be rare in both directions. */
-abstract boolean isIdle();
+    abstract boolean isIdle();
 
-final void setClockOffsetMs(long offsetMs) {
+    final void setClockOffsetMs(long offsetMs) {
         clockOffsetMs = offsetMs;
     }
 
-
-private void markSent() { checksUntilHeartbeat = CHECKS_PER_HEARTBEAT; }
+    private void markSent() {
+        checksUntilHeartbeat = CHECKS_PER_HEARTBEAT;
+    }
 }

@@ -34,9 +34,13 @@ public final class WorkerSession extends Session {
         return heldAttempts;
     }
 
-    @Override boolean isIdle() { return heldAttempts.isEmpty(); }
+    @Override
+    boolean isIdle() {
+        return heldAttempts.isEmpty();
+    }
 
-@Override boolean isBusy() {
+    @Override
+    boolean isBusy() {
         for (HeldAttempt attempt : heldAttempts.values()) {
             if (!attempt.stopped()) {
                 return true;

@@ -1,12 +1,12 @@
 package dev.gangway.coordinator.shard;
 
-import dev.gangway.coordinator.membership.WorkerSession;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -47,7 +47,9 @@ public final class TopologyPublisher {
     public void publishTopology(Session session) {
         if (session instanceof LogSession logSession) {
             sendAssignment(List.of(logSession));
-        } else if (((WorkerSession) session).getRegistration().topologyVersion() < store.getCommitted().getTopologyVersion()) { sendTopology(List.of(session));
+        } else if (((WorkerSession) session).getRegistration().topologyVersion()
+                < store.getCommitted().getTopologyVersion()) {
+            sendTopology(List.of(session));
         }
     }
 

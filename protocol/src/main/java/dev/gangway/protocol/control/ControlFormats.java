@@ -1,8 +1,5 @@
 package dev.gangway.protocol.control;
 
-import dev.gangway.protocol.control.CoordinatorMessage.Heartbeat;
-import dev.gangway.protocol.control.CoordinatorMessage.Probe;
-import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import static dev.gangway.protocol.wire.BinaryFormat.readBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.readInts;
 import static dev.gangway.protocol.wire.BinaryFormat.writeBytes;
@@ -11,7 +8,10 @@ import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
+import dev.gangway.protocol.control.CoordinatorMessage.Heartbeat;
+import dev.gangway.protocol.control.CoordinatorMessage.Probe;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
+import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import dev.gangway.protocol.wire.BinaryFormat;
 
 /** The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new {@link #VERSION}. */
@@ -57,11 +57,16 @@ final class ControlFormats {
                     EMIT_POSITION.readList(in),
                     readInts(in)));
 
-    static final BinaryFormat<Heartbeat> HEARTBEAT = new BinaryFormat<>(Heartbeat.class, (out, heartbeat) -> out.writeLong(heartbeat.wallClockMs()).writeBoolean(heartbeat.idle()), in -> new Heartbeat(in.readLong(), in.readBoolean()));
+    static final BinaryFormat<Heartbeat> HEARTBEAT = new BinaryFormat<>(
+            Heartbeat.class,
+            (out, heartbeat) -> out.writeLong(heartbeat.wallClockMs()).writeBoolean(heartbeat.idle()),
+            in -> new Heartbeat(in.readLong(), in.readBoolean()));
 
-static final BinaryFormat<Probe> PROBE = new BinaryFormat<>(Probe.class, (out, probe) -> out.writeLong(probe.timeNs()), in -> new Probe(in.readLong()));
+    static final BinaryFormat<Probe> PROBE = new BinaryFormat<>(
+            Probe.class, (out, probe) -> out.writeLong(probe.timeNs()), in -> new Probe(in.readLong()));
 
-static final BinaryFormat<ProbeReply> PROBE_REPLY = new BinaryFormat<>(ProbeReply.class, (out, reply) -> out.writeLong(reply.timeNs()), in -> new ProbeReply(in.readLong()));
+    static final BinaryFormat<ProbeReply> PROBE_REPLY = new BinaryFormat<>(
+            ProbeReply.class, (out, reply) -> out.writeLong(reply.timeNs()), in -> new ProbeReply(in.readLong()));
 
-private ControlFormats() {}
+    private ControlFormats() {}
 }

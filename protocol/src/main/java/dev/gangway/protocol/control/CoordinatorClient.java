@@ -28,7 +28,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorClient.class);
     private static final long TICK_MS = 200;
     private static final int SILENT_TICK_LIMIT = 4;
-private static final int IDLE_SILENT_TICK_LIMIT = 2;
+    private static final int IDLE_SILENT_TICK_LIMIT = 2;
     private static final long RECONNECT_DELAY_MS = 20;
     private static final long SLOW_RECONNECT_DELAY_MS = 250;
     private static final int FAST_RECONNECT_COUNT = 150;
@@ -41,8 +41,8 @@ private static final int IDLE_SILENT_TICK_LIMIT = 2;
     private Address address;
     private @Nullable Connection connection;
     private EventLoop.@Nullable Timer tickTimer;
-private boolean idle;
-private int silentTickCount;
+    private boolean idle;
+    private int silentTickCount;
     private int failedConnectionCount;
 
     public CoordinatorClient(Environment environment, List<Address> coordinators, Listener listener) {
@@ -59,7 +59,8 @@ private int silentTickCount;
     /** The listener is not called before this method returns. */
     public void start() {
         loop.execute(() -> {
-            connect(); scheduleTick();
+            connect();
+            scheduleTick();
         });
     }
 
@@ -75,7 +76,8 @@ private int silentTickCount;
         }
     }
 
-    private void connect() { setIdle(false);
+    private void connect() {
+        setIdle(false);
         silentTickCount = 0;
         connection = network.connect(address, new Connection.Listener() {
             @Override
@@ -99,25 +101,38 @@ private int silentTickCount;
             failedConnectionCount = 0;
             if (message instanceof CoordinatorMessage.Probe probe) {
                 send(new NodeMessage.ProbeReply(probe.timeNs()));
-            } else { setIdle(message instanceof CoordinatorMessage.Heartbeat heartbeat && heartbeat.idle()); listener.onMessage(message); }
+            } else {
+                setIdle(message instanceof CoordinatorMessage.Heartbeat heartbeat && heartbeat.idle());
+                listener.onMessage(message);
+            }
         }
     }
 
     private void setIdle(boolean newIdle) {
-if (idle != newIdle) { idle = newIdle; scheduleTick(); } }
+        if (idle != newIdle) {
+            idle = newIdle;
+            scheduleTick();
+        }
+    }
 
-private void scheduleTick() {
-if (tickTimer != null) { tickTimer.cancel(); }
-tickTimer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_HEARTBEAT_INTERVAL_MS : TICK_MS), this::checkSilence); }
+    private void scheduleTick() {
+        if (tickTimer != null) {
+            tickTimer.cancel();
+        }
+        tickTimer = loop.schedule(
+                TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_HEARTBEAT_INTERVAL_MS : TICK_MS), this::checkSilence);
+    }
 
-private void checkSilence() {
-if (connection != null && ++silentTickCount > (idle ? IDLE_SILENT_TICK_LIMIT : SILENT_TICK_LIMIT)) {
-LOG.info("Coordinator {} is silent", address);
-send(new NodeMessage.Reconnecting());
-reconnect(null); }
-scheduleTick(); }
+    private void checkSilence() {
+        if (connection != null && ++silentTickCount > (idle ? IDLE_SILENT_TICK_LIMIT : SILENT_TICK_LIMIT)) {
+            LOG.info("Coordinator {} is silent", address);
+            send(new NodeMessage.Reconnecting());
+            reconnect(null);
+        }
+        scheduleTick();
+    }
 
-private void reconnect(@Nullable Address leaderAddress) {
+    private void reconnect(@Nullable Address leaderAddress) {
         if (connection != null) {
             connection.close();
             connection = null;

@@ -30,11 +30,11 @@ public sealed interface CoordinatorMessage {
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
 
     /**
- * Begins a session, and keeps an otherwise silent one open.
- *
- * @param idle whether the next message may take until {@link CoordinatorSession#IDLE_HEARTBEAT_INTERVAL_MS}
- */
-record Heartbeat(long wallClockMs, boolean idle) implements CoordinatorMessage {}
+     * Begins a session, and keeps an otherwise silent one open.
+     *
+     * @param idle whether the next message may take until {@link CoordinatorSession#IDLE_HEARTBEAT_INTERVAL_MS}
+     */
+    record Heartbeat(long wallClockMs, boolean idle) implements CoordinatorMessage {}
 
     /** Measures how quickly the node's event loop answers. {@code timeNs} is a time of the coordinator. */
     record Probe(long timeNs) implements CoordinatorMessage {}

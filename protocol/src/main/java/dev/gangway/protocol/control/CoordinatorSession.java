@@ -5,7 +5,7 @@ public interface CoordinatorSession {
     long HEARTBEAT_INTERVAL_MS = 100;
 
     /** In both directions, for a worker that holds no attempt. */
-long IDLE_HEARTBEAT_INTERVAL_MS = 1_000;
+    long IDLE_HEARTBEAT_INTERVAL_MS = 1_000;
 
     /** Drops {@code message} while no connection is open; the node repeats what matters in {@code onConnect}. */
     void send(NodeMessage message);

@@ -50,7 +50,9 @@ public sealed interface NodeMessage {
             String host,
             int slotCount,
             List<Address> loopAddresses,
-            long memoryLimitBytes, long topologyVersion, List<Long> attempts)
+            long memoryLimitBytes,
+            long topologyVersion,
+            List<Long> attempts)
             implements Registration {}
 
     /**

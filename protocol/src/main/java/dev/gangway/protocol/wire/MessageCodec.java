@@ -1,13 +1,12 @@
 package dev.gangway.protocol.wire;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.databind.introspect.Annotated;
-import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
-import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one family of message records.
@@ -31,11 +31,18 @@ public final class MessageCodec<M> {
     private static final int INITIAL_MESSAGE_BYTES = 256;
 
     /** Writes each record as an array, since field names would be most of a deployment or a topology. */
-private static final ObjectMapper MAPPER = new CBORMapper().setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
-private static final long serialVersionUID = 1L;
+    private static final ObjectMapper MAPPER = new CBORMapper()
+            .setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
+                private static final long serialVersionUID = 1L;
 
-@Override public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
-return annotated instanceof AnnotatedClass && annotated.getRawType().isRecord() ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY) : super.findFormat(annotated); } });
+                @Override
+                public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
+                    return annotated instanceof AnnotatedClass
+                                    && annotated.getRawType().isRecord()
+                            ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)
+                            : super.findFormat(annotated);
+                }
+            });
 
     private final int version;
     private final List<BinaryFormat<? extends M>> formats;
