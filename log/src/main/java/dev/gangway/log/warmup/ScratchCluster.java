@@ -88,7 +88,7 @@ final class ScratchCluster {
 
     private void handleMessage(Connection connection, NodeMessage message) {
         sendMessage(
-                connection, new CoordinatorMessage.Heartbeat(environment.loop().getCurrentTimeMs()));
+                connection, new CoordinatorMessage.Heartbeat(environment.loop().getCurrentTimeMs(), false));
         if (message instanceof NodeMessage.RegisterLogNode registration) {
             sessionsByNodeId.put(registration.nodeId(), new Session(connection, registration.incarnation()));
             if (sessionsByNodeId.size() == NODES.size()) {
