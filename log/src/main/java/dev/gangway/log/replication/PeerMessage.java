@@ -1,6 +1,5 @@
 package dev.gangway.log.replication;
 
-import dev.gangway.protocol.wire.BinaryFormat;
 import dev.gangway.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -16,16 +15,7 @@ public sealed interface PeerMessage {
 
     MessageCodec<PeerMessage> CODEC = new MessageCodec<>(
             VERSION,
-            List.of(
-                    new BinaryFormat<>(
-                            Replicate.class,
-                            (out, replicate) ->
-                                    out.writeLong(replicate.commitPosition()).writeLong(replicate.joinPosition()),
-                            in -> new Replicate(in.readLong(), in.readLong())),
-                    new BinaryFormat<>(
-                            Ack.class,
-                            (out, ack) -> out.writeLong(ack.syncedPosition()),
-                            in -> new Ack(in.readLong()))),
+            List.of(PeerFormats.REPLICATE, PeerFormats.ACK),
             List.of(
                     Fence.class,
                     Promise.class,

@@ -19,6 +19,9 @@ public final class CopyFollower {
     /** Bounds what a copy lacks when it takes over. */
     private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
+    private static final long STANDBY_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
     /** About half a millisecond of work. */
     private static final int SLICE_BYTES = 64 << 10;
 
@@ -69,7 +72,8 @@ public final class CopyFollower {
 
     /** Requires at least one key group. */
     public void start() {
-        timer = loop.schedule(policy.isAwaited() ? 0 : PASS_INTERVAL_NS / ids.size(), this::followKeyGroup);
+        long passIntervalNs = policy.isStandby() ? STANDBY_PASS_INTERVAL_NS : PASS_INTERVAL_NS;
+        timer = loop.schedule(policy.isAwaited() ? 0 : passIntervalNs / ids.size(), this::followKeyGroup);
     }
 
     public void close() {
