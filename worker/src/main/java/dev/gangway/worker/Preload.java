@@ -7,11 +7,15 @@ import dev.gangway.worker.state.KeyGroupReplica;
 import dev.gangway.worker.state.ReplicaStore;
 import dev.gangway.worker.task.LoopServices;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The copies that one data loop loads before a planned move makes it their owner. */
 final class Preload implements CopyFollower.Policy {
     /** The first pass may be long, so its first key groups are stale at its end. */
     private static final int REQUIRED_PASS_COUNT = 2;
+
+    /** The passes that a move waits for have no delay. */
+    private static final long CAUGHT_UP_PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final ReplicaStore store;
     private final Deployment deployment;
@@ -52,8 +56,8 @@ final class Preload implements CopyFollower.Policy {
     }
 
     @Override
-    public boolean isAwaited() {
-        return passCount < REQUIRED_PASS_COUNT;
+    public long getPassIntervalNs() {
+        return passCount < REQUIRED_PASS_COUNT ? 0 : CAUGHT_UP_PASS_INTERVAL_NS;
     }
 
     @Override

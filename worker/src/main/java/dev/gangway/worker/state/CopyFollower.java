@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * small slices and pauses after each, so that they keep their latency.
  */
 public final class CopyFollower {
-    /** Bounds what a copy lacks when it takes over. */
-    private static final long PASS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
-    private static final long STANDBY_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
-
     /** About half a millisecond of work. */
     private static final int SLICE_BYTES = 64 << 10;
 
@@ -49,8 +42,8 @@ public final class CopyFollower {
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
 
-        /** Whether a move waits for the current pass, which then has no delay between key groups. */
-        boolean isAwaited();
+        /** The time over which the reads of one pass are spread. It bounds what a copy lacks when it takes over. */
+        long getPassIntervalNs();
 
         /** Runs when each key group has reached the end of its changelog or was skipped. */
         void onPassEnd();
@@ -72,8 +65,8 @@ public final class CopyFollower {
 
     /** Requires at least one key group. */
     public void start() {
-        long passIntervalNs = policy.isStandby() ? STANDBY_PASS_INTERVAL_NS : PASS_INTERVAL_NS;
-        timer = loop.schedule(policy.isAwaited() ? 0 : passIntervalNs / ids.size(), this::followKeyGroup);
+
+        timer = loop.schedule(policy.getPassIntervalNs() / ids.size(), this::followKeyGroup);
     }
 
     public void close() {
