@@ -1,5 +1,7 @@
 package dev.gangway.log.storage;
 
+import java.util.Arrays;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -17,17 +19,24 @@ import org.jspecify.annotations.Nullable;
 final class TailCache {
     private static final int MIN_CHUNK_BYTES = 4 << 10;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
+ private static final int MIN_CHUNK_COUNT = 16;
 
     /** An entry of this size becomes a chunk without a copy. */
     private static final int LARGE_ENTRY_BYTES = 32 << 10;
 
     private final ByteBufAllocator allocator;
-    private final NavigableMap<Long, ByteBuf> chunksByPosition = new TreeMap<>();
+    
+ /** The chunks and their positions, from {@code firstIndex} to {@code endIndex}. Every read searches the positions. */
+ private ByteBuf[] chunks = new ByteBuf[MIN_CHUNK_COUNT];
+
+ private long[] positions = new long[MIN_CHUNK_COUNT];
+ private int firstIndex;
+ private int endIndex;
 
     /** The last chunk, if more entries may be copied into it. Views of its earlier bytes stay valid. */
     private @Nullable ByteBuf openChunk;
 
-    private long startPosition;
+    
     private long sizeBytes;
 
     TailCache(ByteBufAllocator allocator) {
@@ -55,32 +64,35 @@ final class TailCache {
     }
 
     private void addChunk(ByteBuf chunk, long position) {
-        if (chunksByPosition.isEmpty()) {
-            startPosition = position;
+        if (endIndex == chunks.length) {
+            int newEndIndex = firstIndex + Math.max(MIN_CHUNK_COUNT, 2 * (endIndex - firstIndex));
+            chunks = Arrays.copyOfRange(chunks, firstIndex, newEndIndex);
+            positions = Arrays.copyOfRange(positions, firstIndex, newEndIndex);
+            endIndex -= firstIndex;
+            firstIndex = 0;
         }
-        chunksByPosition.put(position, chunk);
+        chunks[endIndex] = chunk;
+        positions[endIndex++] = position;
         sizeBytes += chunk.capacity();
     }
 
     /** Releases the oldest chunks that end at or before {@code limitPosition} until at most {@code maxBytes} remain. */
     void evictEntries(long limitPosition, long maxBytes) {
         while (sizeBytes > maxBytes) {
-            ByteBuf chunk = chunksByPosition.firstEntry().getValue();
-            if (startPosition + chunk.readableBytes() > limitPosition) {
+            ByteBuf chunk = chunks[firstIndex]; if (positions[firstIndex] + chunk.readableBytes() > limitPosition) {
                 return;
             }
-            chunksByPosition.pollFirstEntry();
-            startPosition += chunk.readableBytes();
+            chunks[firstIndex++] = Unpooled.EMPTY_BUFFER;
             sizeBytes -= chunk.capacity();
             chunk.release();
-            if (chunksByPosition.isEmpty()) {
+            if (firstIndex == endIndex) {
                 openChunk = null;
             }
         }
     }
 
     boolean contains(long position) {
-        return !chunksByPosition.isEmpty() && position >= startPosition;
+        return firstIndex < endIndex && position >= positions[firstIndex];
     }
 
     /** Retained views of the entries that start in [position, limit); empty if no entry starts at {@code position}. */
@@ -88,29 +100,26 @@ final class TailCache {
         List<ByteBuf> views = new ArrayList<>();
         long nextPosition = position;
         while (nextPosition < limit) {
-            Map.Entry<Long, ByteBuf> chunk = findChunk(nextPosition);
-            ByteBuf bytes = chunk.getValue();
-            int start = (int) (nextPosition - chunk.getKey());
+            int chunkIndex = findChunkIndex(nextPosition); ByteBuf bytes = chunks[chunkIndex]; long chunkPosition = positions[chunkIndex];
+            int start = (int) (nextPosition - chunkPosition);
             if (Entries.peekPosition(bytes.slice(start, bytes.writerIndex() - start)) != nextPosition) {
                 break;
             }
-            int end = chunk.getKey() + bytes.writerIndex() <= limit ? bytes.writerIndex() : start;
-            while (end < bytes.writerIndex() && chunk.getKey() + end < limit) {
+            int end = chunkPosition + bytes.writerIndex() <= limit ? bytes.writerIndex() : start;
+            while (end < bytes.writerIndex() && chunkPosition + end < limit) {
                 end += bytes.getInt(end);
             }
             views.add(bytes.retainedSlice(start, end - start));
-            nextPosition = chunk.getKey() + end;
+            nextPosition = chunkPosition + end;
         }
         return views;
     }
 
     /** Copies a range that lies within one entry. */
     void copyRange(long position, int length, ByteBuf output) {
-        Map.Entry<Long, ByteBuf> chunk = findChunk(position);
-        output.writeBytes(chunk.getValue(), (int) (position - chunk.getKey()), length);
+        int chunkIndex = findChunkIndex(position); output.writeBytes(chunks[chunkIndex], (int) (position - positions[chunkIndex]), length);
     }
 
-    private Map.Entry<Long, ByteBuf> findChunk(long position) {
-        return Objects.requireNonNull(chunksByPosition.floorEntry(position));
+    private int findChunkIndex(long position) { int index = Arrays.binarySearch(positions, firstIndex, endIndex, position); return index >= 0 ? index : -index - 2;
     }
 }
