@@ -25,6 +25,14 @@ record BatchRun(int slot, long[] fields, int batchCount) {
         return result;
     }
 
+    boolean isMostlyUnused() {
+        return batchCount * FIELD_COUNT < fields.length / 8;
+    }
+
+    BatchRun copy() {
+        return new BatchRun(slot, Arrays.copyOf(fields, batchCount * FIELD_COUNT), batchCount);
+    }
+
     static int getStoredBytes(int batchCount) {
         return batchCount == 0 ? 0 : batchCount * FIELD_COUNT * Long.BYTES + Integer.BYTES;
     }

@@ -68,13 +68,33 @@ public final class SegmentIndex {
         Arrays.fill(runs, oldCount, slotCount, NO_RUN);
     }
 
-    /** Frees the runs of a segment whose index file is durable. */
-    void releaseRuns() {
+    /** Gives up the runs of a segment whose index file is durable, and returns their arrays for {@link #reuseArrays}. */
+    long[][] releaseRuns() {
+        long[][] arrays = runs;
+        for (int slot = 0; slot < arrays.length; slot++) {
+            if (new BatchRun(slot, arrays[slot], batchCounts[slot]).isMostlyUnused()) {
+                arrays[slot] = NO_RUN;
+            }
+        }
         runs = new long[0][];
         runsInMemory = false;
+        return arrays;
     }
 
-    /** The run of {@code slot}, which may be empty, in a segment whose runs are in memory. */
+    /**
+     * Lets a new segment overwrite the arrays of an earlier one. They live for two segments, so young collections would
+     * copy every new one twice.
+     */
+    void reuseArrays(long[][] arrays) {
+        growSlots(arrays.length);
+        runs = arrays;
+    }
+
+    boolean hasRunsInMemory() {
+        return runsInMemory;
+    }
+
+    /** The run of {@code slot}, which may be empty. It is valid until {@link #releaseRuns}. */
     BatchRun getRun(int slot) {
         return new BatchRun(slot, slot < runs.length ? runs[slot] : NO_RUN, getBatchCount(slot));
     }

@@ -28,6 +28,7 @@ public final class ShardStore {
 
     private @Nullable SegmentIndex openSegment;
     private @Nullable SegmentIndex lastWrittenSegment;
+    private long[][] spareRunArrays = new long[0][];
     private long commitPosition;
     private boolean writingIndex;
 
@@ -73,6 +74,8 @@ public final class ShardStore {
             if (effect.newSegment() != null) {
                 sealOpenSegment();
                 openSegment = effect.newSegment();
+                openSegment.reuseArrays(spareRunArrays);
+                spareRunArrays = new long[0][];
             }
             index.apply(effect);
             commitPosition = effect.endPosition();
@@ -110,7 +113,7 @@ public final class ShardStore {
             writingIndex = false;
             unwrittenSegments.removeFirst();
             if (lastWrittenSegment != null) {
-                lastWrittenSegment.releaseRuns();
+                spareRunArrays = lastWrittenSegment.releaseRuns();
             }
             lastWrittenSegment = segment;
             writeNextIndex();

@@ -57,6 +57,7 @@ public final class StoredBatchReader {
         }
         ResultCollector<BatchRun> collector = new ResultCollector<>(
                 segments.size(), run -> {}, runs -> callback.accept(runs == null ? null : selectBatches(query, runs)));
+        boolean waitsForDisk = !segments.stream().allMatch(SegmentIndex::hasRunsInMemory);
         for (int runIndex = 0; runIndex < segments.size(); runIndex++) {
             int resultIndex = runIndex;
             SegmentIndex segment = segments.get(runIndex);
@@ -64,7 +65,9 @@ public final class StoredBatchReader {
                 if (run == null) {
                     log.reportDamage(segment.getBasePosition());
                 }
-                collector.complete(resultIndex, run);
+                // A later segment may reuse the array of a run while another run is being read.
+                collector.complete(
+                        resultIndex, run != null && waitsForDisk && segment.hasRunsInMemory() ? run.copy() : run);
             });
         }
     }

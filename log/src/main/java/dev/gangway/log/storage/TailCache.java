@@ -1,15 +1,11 @@
 package dev.gangway.log.storage;
 
-import java.util.Arrays;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +15,23 @@ import org.jspecify.annotations.Nullable;
 final class TailCache {
     private static final int MIN_CHUNK_BYTES = 4 << 10;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
- private static final int MIN_CHUNK_COUNT = 16;
+    private static final int MIN_CHUNK_COUNT = 16;
 
     /** An entry of this size becomes a chunk without a copy. */
     private static final int LARGE_ENTRY_BYTES = 32 << 10;
 
     private final ByteBufAllocator allocator;
-    
- /** The chunks and their positions, from {@code firstIndex} to {@code endIndex}. Every read searches the positions. */
- private ByteBuf[] chunks = new ByteBuf[MIN_CHUNK_COUNT];
 
- private long[] positions = new long[MIN_CHUNK_COUNT];
- private int firstIndex;
- private int endIndex;
+    /** The chunks and their positions, from {@code firstIndex} to {@code endIndex}. Every read searches the positions. */
+    private ByteBuf[] chunks = new ByteBuf[MIN_CHUNK_COUNT];
+
+    private long[] positions = new long[MIN_CHUNK_COUNT];
+    private int firstIndex;
+    private int endIndex;
 
     /** The last chunk, if more entries may be copied into it. Views of its earlier bytes stay valid. */
     private @Nullable ByteBuf openChunk;
 
-    
     private long sizeBytes;
 
     TailCache(ByteBufAllocator allocator) {
@@ -79,7 +74,8 @@ final class TailCache {
     /** Releases the oldest chunks that end at or before {@code limitPosition} until at most {@code maxBytes} remain. */
     void evictEntries(long limitPosition, long maxBytes) {
         while (sizeBytes > maxBytes) {
-            ByteBuf chunk = chunks[firstIndex]; if (positions[firstIndex] + chunk.readableBytes() > limitPosition) {
+            ByteBuf chunk = chunks[firstIndex];
+            if (positions[firstIndex] + chunk.readableBytes() > limitPosition) {
                 return;
             }
             chunks[firstIndex++] = Unpooled.EMPTY_BUFFER;
@@ -100,7 +96,9 @@ final class TailCache {
         List<ByteBuf> views = new ArrayList<>();
         long nextPosition = position;
         while (nextPosition < limit) {
-            int chunkIndex = findChunkIndex(nextPosition); ByteBuf bytes = chunks[chunkIndex]; long chunkPosition = positions[chunkIndex];
+            int chunkIndex = findChunkIndex(nextPosition);
+            ByteBuf bytes = chunks[chunkIndex];
+            long chunkPosition = positions[chunkIndex];
             int start = (int) (nextPosition - chunkPosition);
             if (Entries.peekPosition(bytes.slice(start, bytes.writerIndex() - start)) != nextPosition) {
                 break;
@@ -117,9 +115,12 @@ final class TailCache {
 
     /** Copies a range that lies within one entry. */
     void copyRange(long position, int length, ByteBuf output) {
-        int chunkIndex = findChunkIndex(position); output.writeBytes(chunks[chunkIndex], (int) (position - positions[chunkIndex]), length);
+        int chunkIndex = findChunkIndex(position);
+        output.writeBytes(chunks[chunkIndex], (int) (position - positions[chunkIndex]), length);
     }
 
-    private int findChunkIndex(long position) { int index = Arrays.binarySearch(positions, firstIndex, endIndex, position); return index >= 0 ? index : -index - 2;
+    private int findChunkIndex(long position) {
+        int index = Arrays.binarySearch(positions, firstIndex, endIndex, position);
+        return index >= 0 ? index : -index - 2;
     }
 }
