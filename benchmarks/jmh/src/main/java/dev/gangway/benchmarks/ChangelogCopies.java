@@ -72,22 +72,14 @@ final class ChangelogCopies {
             return;
         }
         for (byte[] batch : copy.newBatches) {
-            if (standby) {
-                copy.state.storeChangelog(batch, 0, batch.length);
-            } else {
-                copy.state.applyChangelog(batch, 0, batch.length);
-            }
+            copy.state.storeChangelog(batch, 0, batch.length);
         }
         long watermark = ChangelogReplay.getTimestamp(copy.newBatches.get(copy.newBatches.size() - 1));
         copy.newBatches.clear();
         if (copy.state instanceof WindowKeyGroup window) {
-            if (standby) {
-                window.followAsStandby(watermark);
-            } else {
-                window.followAsSuccessor(watermark);
-            }
+            window.followAsCopy(watermark, standby ? 0 : Integer.MAX_VALUE);
         } else if (!standby) {
-            ((DeduplicateKeyGroup) copy.state).buildIndex();
+            ((DeduplicateKeyGroup) copy.state).extendIndex(Long.MAX_VALUE);
         }
         copy.state.release(watermark);
     }

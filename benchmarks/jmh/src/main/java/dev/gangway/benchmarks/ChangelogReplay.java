@@ -41,7 +41,8 @@ public final class ChangelogReplay {
         for (JobSpec.Window window : job.windows()) {
             WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN, MemoryAccount.createUnlimited());
             storeBatches(member, window.stageId(), group);
-            CpuTimer.measureSection(window.keyField(), () -> group.followAsSuccessor(member.getWatermark()));
+            CpuTimer.measureSection(
+                    window.keyField(), () -> group.followAsCopy(member.getWatermark(), Integer.MAX_VALUE));
         }
     }
 

@@ -12,14 +12,7 @@ import java.util.Objects;
  * {@link DeduplicateOperator} advances it. Its changelog has one entry for each canonical copy.
  */
 public final class DeduplicateKeyGroup implements KeyGroupState {
-    private static final int RESTORE_BATCH_ID_COUNT = 1024;
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
-    /** Buffers that all key groups of a thread share. */
-    private static final class Scratch {
-        final ChangelogReader entry = new ChangelogReader();
-        final IdBatch idBatch = new IdBatch();
-    }
+    private static final ThreadLocal<ChangelogReader> READER = ThreadLocal.withInitial(ChangelogReader::new);
 
     final int keyGroup;
     final HeldRecords heldRecords;
@@ -48,38 +41,29 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
         return ids.getIdCount();
     }
 
+    /** Only stores the ids. The first epoch indexes those that {@link #extendIndex} has not. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
-        if (!ids.isIndexed()) {
-            storeChangelog(batch, offset, length);
-            return;
-        }
-        Scratch scratch = SCRATCH.get();
-        ChangelogReader entry = scratch.entry;
-        IdBatch idBatch = scratch.idBatch;
+        ChangelogReader entry = READER.get();
         entry.wrapBatch(batch, offset, length, ids.getLastTime() + 1);
-        do {
-            idBatch.reset(batch);
-            while (idBatch.idCount < RESTORE_BATCH_ID_COUNT && entry.readNextEntry()) {
-                idBatch.addId(entry.getTime(), entry.getKeyOffset());
-            }
-            ids.addIds(idBatch);
-        } while (idBatch.idCount == RESTORE_BATCH_ID_COUNT);
-    }
-
-    @Override
-    public void storeChangelog(byte[] batch, int offset, int length) {
-        ChangelogReader entry = SCRATCH.get().entry;
-        entry.wrapBatch(batch, offset, length, ids.getLastTime() + 1);
-        ids.dropIndex();
         while (entry.readNextEntry()) {
             ids.restoreId(entry.getTime(), batch, entry.getKeyOffset(), entry.getKeyLength());
         }
     }
 
-    /** Indexes the ids from the changelog, which the first epoch would do otherwise. */
+    @Override
+    public void storeChangelog(byte[] batch, int offset, int length) {
+        applyChangelog(batch, offset, length);
+    }
+
+    /** Indexes about {@code maxIdCount} more of the ids from the changelog. */
+    public void extendIndex(long maxIdCount) {
+        ids.extendIndex(maxIdCount);
+    }
+
+    /** Indexes the rest of the ids from the changelog, as the first epoch does. */
     public void buildIndex() {
-        ids.buildIndex();
+        ids.completeIndex();
     }
 
     @Override

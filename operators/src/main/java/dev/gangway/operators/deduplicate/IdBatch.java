@@ -26,7 +26,7 @@ final class IdBatch {
             times = Arrays.copyOf(times, 2 * idCount);
             offsets = Arrays.copyOf(offsets, 2 * idCount);
             hashes = Arrays.copyOf(hashes, 2 * idCount);
-            results = new long[2 * idCount];
+            results = Arrays.copyOf(results, 2 * idCount);
         }
         times[idCount] = effectiveTime;
         offsets[idCount] = offset;

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * never depends on when memory was freed. If an id returns after the retention, the value of its new entry is the
  * position of the previous one, which lets an undo restore the slot.
  *
- * <p>The index is a function of the log, and is built when a lookup first needs it. A standby has none.
+ * <p>Ids from the changelog are only appended to the log. They are indexed on request, or when a lookup needs them.
  *
  * <p>A truncated position is unambiguous while it is less than 2^35 below the tail. The log spans at most 5/8 of that,
  * and a sweep removes the dead slots of the whole index each time the tail advances by 1/8.
@@ -24,7 +24,7 @@ final class IdSet extends SegmentedHashTable {
     private static final int POSITION_BITS = PAYLOAD_BITS;
     private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
     private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
-    private static final long SWEEP_ROUND_POSITIONS = 1L << Integer.SIZE;
+    private static final long ALL_INDEXED = Long.MAX_VALUE;
     private static final int PREFETCH_ID_COUNT = 256;
 
     /** Most ids are new, and the probe for one ends at an empty slot. */
@@ -33,9 +33,10 @@ final class IdSet extends SegmentedHashTable {
     private final long retentionMs;
     private final IdLog log;
     private final IdLog.Cursor candidate;
-    private long nextSweepPosition;
-    private boolean indexed;
-    /** The time of the last entry that came without a lookup. An undo that reaches it cannot restore the slots. */
+    private long nextSweepPosition = 1L << Integer.SIZE;
+    /** The entries from this position on are not in the index. */
+    private long unindexedPosition = ALL_INDEXED;
+    /** The time of the last entry from the changelog. An undo that reaches it cannot restore the slots. */
     private long lastRestoredTime = Long.MIN_VALUE;
 
     IdSet(long retentionMs, MemoryAccount memory) {
@@ -57,48 +58,83 @@ final class IdSet extends SegmentedHashTable {
         return log.getLastTime();
     }
 
-    boolean isIndexed() {
-        return indexed;
-    }
-
-    /** Appends an id from the changelog, which is known to be new. Requires that there is no index. */
+    /** Appends an id from the changelog, which is known to be new. */
     void restoreId(long time, byte[] array, int offset, int length) {
-        log.appendEntry(time, 0, array, offset, length);
-    }
-
-    void dropIndex() {
-        if (indexed) {
-            indexed = false;
-            clearSlots();
+        if (unindexedPosition == ALL_INDEXED) {
+            unindexedPosition = log.getTailPosition();
         }
+        if (log.appendEntry(time, 0, array, offset, length) >= nextSweepPosition) {
+            sweepAheadOfTail();
+        }
+        lastRestoredTime = time;
     }
 
-    /** Indexes the last retention of the log, whose ids all differ. No later copy can duplicate an older entry. */
-    void buildIndex() {
-        if (indexed) {
+    /** Indexes about {@code maxIdCount} more of the restored ids. */
+    void extendIndex(long maxIdCount) {
+        if (unindexedPosition == ALL_INDEXED) {
             return;
         }
-        indexed = true;
+        IdBatch batch = new IdBatch();
+        IdLog.Cursor entry = log.createCursor();
+        entry.seekPosition(unindexedPosition);
+        for (long idCount = 0;
+                idCount < maxIdCount && entry.getTime() != EntryCursor.END_TIME;
+                idCount += batch.idCount) {
+            batch.reset(entry.getArray());
+            for (; batch.idCount < PREFETCH_ID_COUNT && entry.getArray() == batch.array; entry.moveToNext()) {
+                batch.addId(entry.getTime(), entry.getKeyOffset());
+                batch.results[batch.idCount - 1] = entry.getPosition();
+            }
+            indexEntries(batch);
+        }
+        unindexedPosition = entry.getTime() == EntryCursor.END_TIME ? ALL_INDEXED : entry.getPosition();
+    }
+
+    /** Points the slot of each id at the position in {@link IdBatch#results}. */
+    private void indexEntries(IdBatch batch) {
+        prefetchSlots(batch.hashes, 0, batch.idCount, PROBE_LENGTH);
+        for (int index = 0; index < batch.idCount; index++) {
+            int hash = batch.hashes[index];
+            int offset = batch.offsets[index];
+            long[] segment = getSegment(hash);
+            int slotIndex = findSlot(segment, hash, batch.array, offset, Key.getEncodedLength(batch.array, offset));
+            if (segment[slotIndex] == 0) {
+                slotIndex = claimSlot(segment, hash, slotIndex);
+            }
+            getSegment(hash)[slotIndex] = encodeSlot(hash, batch.results[index]);
+        }
+    }
+
+    /** Indexes all restored ids. */
+    void completeIndex() {
+        if (unindexedPosition <= log.getHeadPosition()) {
+            loadIndex();
+        } else {
+            extendIndex(Long.MAX_VALUE);
+        }
+    }
+
+    /** Needs no lookup: the ids of the last retention all differ, and no later copy can duplicate an older entry. */
+    private void loadIndex() {
+        unindexedPosition = ALL_INDEXED;
         lastRestoredTime = log.getLastTime();
-        nextSweepPosition = log.getTailPosition() + SWEEP_ROUND_POSITIONS;
         if (log.getEntryCount() == 0) {
             return;
         }
-        checkLogSpan();
         startLoad(log.getEntryCount());
         IdLog.Cursor entry = log.createCursor();
         for (entry.seekTime(lastRestoredTime - retentionMs);
                 entry.getTime() != EntryCursor.END_TIME;
                 entry.moveToNext()) {
-            loadSlot(encodeSlot(
-                    computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength()), entry.getPosition()));
+            int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
+            loadSlot(encodeSlot(hash, entry.getPosition()));
         }
         finishLoad();
     }
 
     /** Adds each id that has no entry within the retention before its time, and sets {@link IdBatch#results}. */
     void addIds(IdBatch batch) {
-        buildIndex();
+        completeIndex();
         for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
             int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
             sweepAheadOfTail();
@@ -116,9 +152,9 @@ final class IdSet extends SegmentedHashTable {
             return;
         }
         if (watermark <= lastRestoredTime) {
-            dropIndex();
-        }
-        if (indexed) {
+            clearSlots();
+            unindexedPosition = 0;
+        } else {
             undoSlots(watermark);
         }
         log.truncateFrom(watermark);
@@ -145,7 +181,7 @@ final class IdSet extends SegmentedHashTable {
     void releaseBefore(long watermark) {
         log.releaseBefore(watermark - retentionMs);
 
-        shrinkSegment(log.getEntryCount());
+        shrinkSegment(unindexedPosition <= log.getHeadPosition() ? 0 : log.getEntryCount());
     }
 
     private long addId(long time, int hash, byte[] array, int offset) {
@@ -193,15 +229,11 @@ final class IdSet extends SegmentedHashTable {
     /** Hash values and positions are swept at the same rate, so one round takes 2^32 positions. */
     private void sweepAheadOfTail() {
         while (nextSweepPosition <= log.getTailPosition()) {
-            checkLogSpan();
+            if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
+                throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
+                        + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
+            }
             nextSweepPosition += sweepNextSegment();
-        }
-    }
-
-    private void checkLogSpan() {
-        if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
-            throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
-                    + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
         }
     }
 

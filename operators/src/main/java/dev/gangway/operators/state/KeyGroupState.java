@@ -6,7 +6,7 @@ public interface KeyGroupState {
     void applyChangelog(byte[] batch, int offset, int length);
 
     /**
-     * Like {@link #applyChangelog}, for a standby: it keeps the entries in the least memory and time, and leaves the hash
+     * Like {@link #applyChangelog}, for a copy: it keeps the entries in the least memory and time, and leaves the hash
      * index and the counts to their first use. See journal/standby-state.md.
      */
     void storeChangelog(byte[] batch, int offset, int length);

@@ -101,18 +101,16 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /**
-     * The counterpart of {@link #emit} for a standby, which writes no rows and counts no stored batch. It only lets the
-     * entries expire that it counted as an owner, so that {@link #release} frees them.
+     * The counterpart of {@link #emit} for a copy, which writes no rows. With a {@code maxWork} of 0 it counts no stored
+     * batch, but still lets the entries expire that it counted earlier, so that {@link #release} frees them.
      */
-    public void followAsStandby(long watermark) {
+    public void followAsCopy(long watermark, int maxWork) {
         skipThrough(watermark);
-        emitThrough(Math.min(watermark, pendingBatches.getFirstTime()), Long.MAX_VALUE, NO_ROWS);
-    }
-
-    /** Counts all batches, which must lie below {@code watermark}, for a copy that must take over at once. */
-    public void followAsSuccessor(long watermark) {
-        skipThrough(watermark);
-        emit(watermark, Integer.MAX_VALUE, NO_ROWS);
+        if (maxWork == 0) {
+            emitThrough(Math.min(watermark, pendingBatches.getFirstTime()), Long.MAX_VALUE, NO_ROWS);
+        } else {
+            emit(watermark, maxWork, NO_ROWS);
+        }
     }
 
     /** Declares that the rows with {@code window_end <= emittedThrough} exist already, and must not be written. */

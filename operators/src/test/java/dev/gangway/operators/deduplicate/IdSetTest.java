@@ -79,6 +79,31 @@ class IdSetTest {
         assertThat(addId(ids, id, 11)).isPositive();
     }
 
+    @Test
+    void partialIndexIsCompletedWithTheNewestEntryOfEachId() {
+        IdSet ids = new IdSet(1000, memory);
+        for (int time = 0; time < 5000; time++) {
+            ids.restoreId(time, id.setLong(time % 1500).getBytes(), 0, id.getLength());
+            if (time % 700 == 0) {
+                ids.extendIndex(1);
+            }
+        }
+
+        for (int time = 3500; time < 5000; time++) {
+            assertThat(addId(ids, id.setLong(time % 1500), 5000) < 0).isEqualTo(time >= 4000);
+        }
+    }
+
+    @Test
+    void undoOfAllRestoredIdsLeavesAnEmptySet() {
+        IdSet ids = new IdSet(10, memory);
+        ids.restoreId(5, id.setLong(7).getBytes(), 0, id.getLength());
+
+        ids.undoFrom(5);
+
+        assertThat(addId(ids, id, 5)).isPositive();
+    }
+
     /** A load sizes the segments for uniform hashes. */
     @Test
     void restoredIdsWithSkewedHashesAreFound() {

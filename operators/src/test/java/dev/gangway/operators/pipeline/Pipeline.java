@@ -187,13 +187,14 @@ final class Pipeline implements RecordRouter {
     private DeduplicateKeyGroup restoreDeduplicateGroup(int keyGroup, Random random) {
         DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, keyGroup, memory);
         for (RecordedTopic.Batch batch : idChangelog.listBatchesAfter(keyGroup, watermark - group.getHistoryMs())) {
-            if (random.nextInt(4) == 0) {
-                group.storeChangelog(batch.bytes(), 0, batch.bytes().length);
-            } else {
-                group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
-            }
-            if (random.nextInt(4) == 0) {
+            group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
+            if (random.nextInt(8) == 0) {
                 group.buildIndex();
+            } else if (random.nextInt(4) == 0) {
+                group.extendIndex(1);
+            }
+            if (random.nextBoolean()) {
+                group.release(Math.min(watermark, batch.getTimestamp()));
             }
         }
         return group;

@@ -28,6 +28,7 @@ final class WindowStage {
     private final long[] committedEmittedThrough;
     private final WindowKeyGroup[] standbys;
     private final long[] standbyWatermarks;
+    private final int[] standbyWork;
 
     WindowStage(JobSpec job, JobSpec.Window window, long historyStart) {
         this.job = job;
@@ -41,6 +42,7 @@ final class WindowStage {
         Arrays.fill(committedEmittedThrough, Watermarks.MIN);
         standbys = new WindowKeyGroup[groups.length];
         Arrays.setAll(standbys, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart, memory));
+        standbyWork = new int[groups.length];
         standbyWatermarks = committedEmittedThrough.clone();
     }
 
@@ -78,7 +80,7 @@ final class WindowStage {
             for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, standbyWatermarks[keyGroup])) {
                 if (batch.getTimestamp() <= committedEmittedThrough[keyGroup]) {
                     standbys[keyGroup].storeChangelog(batch.bytes(), 0, batch.bytes().length);
-                    standbys[keyGroup].followAsStandby(batch.getTimestamp());
+                    standbys[keyGroup].followAsCopy(batch.getTimestamp(), standbyWork[keyGroup]);
                     standbys[keyGroup].release(batch.getTimestamp());
                     standbyWatermarks[keyGroup] = batch.getTimestamp();
                 }
@@ -92,6 +94,7 @@ final class WindowStage {
         rows.discardUncommittedBatches();
         Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup, memory));
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
+            standbyWork[keyGroup] = random.nextBoolean() ? 0 : random.nextInt(50);
             if (random.nextInt(3) == 0) {
                 restoreKeyGroup(keyGroup, random);
             } else {

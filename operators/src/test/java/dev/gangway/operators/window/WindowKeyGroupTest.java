@@ -21,14 +21,14 @@ class WindowKeyGroupTest {
         WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
         for (long time = 0; time < 2000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length));
-            group.followAsSuccessor(time + 1);
+            group.followAsCopy(time + 1, Integer.MAX_VALUE);
             group.release(time + 1);
         }
         long ownerBytes = group.getMemory().getUsedBytes();
 
         for (long time = 2000; time < 6000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.storeChangelog(batch, offset, length));
-            group.followAsStandby(time + 1);
+            group.followAsCopy(time + 1, 0);
             group.release(time + 1);
         }
 

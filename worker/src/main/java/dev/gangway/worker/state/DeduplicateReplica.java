@@ -6,6 +6,9 @@ import dev.gangway.protocol.job.JobSpec;
 
 /** The retained ids of one key group. */
 public final class DeduplicateReplica extends KeyGroupReplica {
+    /** Indexing an id takes about as long as this many visits of a window entry. */
+    private static final int WORK_PER_ID = 4;
+
     private final DeduplicateKeyGroup state;
 
     DeduplicateReplica(KeyGroupId id, JobSpec spec, MemoryAccount parentMemory) {
@@ -24,10 +27,7 @@ public final class DeduplicateReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches(boolean storedOnly) {
-        if (!storedOnly) {
-            state.buildIndex();
-        }
-        markCommitted(getAppliedThrough(), getAppliedThrough());
+    void followAppliedBatches(int maxWork) {
+        state.extendIndex(maxWork / WORK_PER_ID);
     }
 }

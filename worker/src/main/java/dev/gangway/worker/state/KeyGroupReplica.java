@@ -14,7 +14,10 @@ import java.util.List;
  * below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
  */
 public abstract class KeyGroupReplica {
-    private static final double MIN_PREDICTING_SHARE = 1.0 / 16;
+    /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
+    private static final long COPY_WORK_PER_BYTE = 2;
+
+    private static final long MIN_COPY_WORK = 1 << 14;
 
     private final KeyGroupId id;
     private long appliedThrough = Watermarks.MIN;
@@ -24,7 +27,7 @@ public abstract class KeyGroupReplica {
     private long startPosition = Watermarks.MIN;
 
     private long writerAttempt;
-    private long firstStoredTimestamp = Watermarks.MAX;
+
     private boolean storesOnly = true;
 
     KeyGroupReplica(KeyGroupId id) {
@@ -36,8 +39,8 @@ public abstract class KeyGroupReplica {
     /** Drops the effects of everything at or after {@code watermark}; output resumes after {@code position}. */
     abstract void undoState(long watermark, long position);
 
-    /** Brings a copy up to date with its batches. With {@code storedOnly}, it builds no index and no counts. */
-    abstract void followAppliedBatches(boolean storedOnly);
+    /** Indexes or counts stored entries of a copy, with about {@code maxWork} visits of an entry. */
+    abstract void followAppliedBatches(int maxWork);
 
     /** The watermark up to which a changelog batch completes the state. */
     public static long getTimestamp(byte[] batch) {
@@ -59,23 +62,20 @@ public abstract class KeyGroupReplica {
 
     /**
      * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the counts to its
-     * promotion, until it is predicted to exceed {@code maxStoredBytes}.
+     * promotion, until it has reached {@code maxStoredBytes}. From then on it works off the stored ones gradually.
      */
     void followBatches(List<byte[]> batches, long maxStoredBytes) {
 
-        firstStoredTimestamp = Math.min(firstStoredTimestamp, getTimestamp(batches.get(0)));
-        storesOnly &= predictMemoryBytes() < maxStoredBytes;
-        batches.forEach(batch -> addBatch(batch, storesOnly));
+        storesOnly &= getState().getMemory().getUsedBytes() < maxStoredBytes;
+        long byteCount = 0;
+        for (byte[] batch : batches) {
+            addBatch(batch, true);
+            byteCount += batch.length;
+        }
         // The first batch may begin below the start position, so a copy must not advance before it.
-        followAppliedBatches(storesOnly);
-    }
-
-    /** Extrapolates to the whole history, so that a large copy is indexed while that still takes little time. */
-    private long predictMemoryBytes() {
-        double storedShare =
-                (double) (appliedThrough - firstStoredTimestamp) / getState().getHistoryMs();
-        return (long)
-                (getState().getMemory().getUsedBytes() / Math.max(MIN_PREDICTING_SHARE, Math.min(1, storedShare)));
+        followAppliedBatches(
+                storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
+        markCommitted(appliedThrough, appliedThrough);
     }
 
     private void addBatch(byte[] batch, boolean storeOnly) {

@@ -35,13 +35,7 @@ public final class WindowReplica extends KeyGroupReplica {
     }
 
     @Override
-    void followAppliedBatches(boolean storedOnly) {
-        long watermark = getAppliedThrough();
-        if (storedOnly) {
-            state.followAsStandby(watermark);
-        } else {
-            state.followAsSuccessor(watermark);
-        }
-        markCommitted(watermark, watermark);
+    void followAppliedBatches(int maxWork) {
+        state.followAsCopy(getAppliedThrough(), maxWork);
     }
 }
