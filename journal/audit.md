@@ -37,7 +37,7 @@ Faults 1, 2, 3, 5 and 7 were found by reading, and were not reproduced on real p
    A creation time in the producer id would tell the two apart, but leaves fewer random bits, and a collision drops records silently. The error loses nothing.
 
 Ratis creates and renames segment files without syncing their directory. The reader accepts a segment under either name, and ext4 and XFS make a new file's name durable
-with the file. POSIX does not promise that.
+with the file. POSIX does not promise that, so it was closed later: see [consensus-tuning.md](consensus-tuning.md#directory-syncs).
 
 ## Counters
 

@@ -36,7 +36,7 @@ exclusion would end before the last began. The coordinator's tests had one worke
 
 What remains is 3 s until a blocked epoch is blamed, and two connection timeouts.
 
-With ten workers per host the chosen rule took 7.3 s.
+With ten workers per host the chosen rule took 7.3 s. It is now the fallback: see [failure-detection.md](failure-detection.md#hosts-and-links).
 
 ## A restart at the end of a long restore
 
@@ -67,7 +67,7 @@ The last one cost the pooled percentiles of the run with one worker per host.
 | steal | yes. Hosts lost up to 2 of 8 cores, and their round trips rose from 2 ms to 8 ms. While 150 more VMs started, three worker hosts lost 3 to 4 cores and latency stayed above 1 s |
 
 One log host lost half of its cores for a whole run. Its leaders were moved away, and each return after an exclusion cost up to 5 s of
-latency. A new active coordinator forgets exclusions, so it returned more often after the coordinator faults. This is not fixed.
+latency. A new active coordinator forgets exclusions, so it returned more often after the coordinator faults. [slow-nodes.md](slow-nodes.md) has the later fix.
 
 A row crosses the network about 13 times in sequence, and most of those steps wait for the slowest of 15 to 150 paths. More epochs in
 flight would not help, since they add messages (reasoned only). Fewer sequential steps would.
