@@ -133,16 +133,19 @@ class RecoveryStallTest {
     }
 
     @Test
-void leadersLeaveALogNodeWithASlowDiskWithoutARestart() {
-SimulatedHost slow = cluster.getLogNodes().get(0);
-assertThat(cluster.refreshTopology().shards()).anyMatch(shard -> shard.leader().equals(slow.getName()));
-slow.getDisk().setLatency(Duration.ofMillis(80), Duration.ofMillis(160));
-simulator.runFor(Duration.ofSeconds(2));
-assertThat(cluster.refreshTopology().shards()).noneMatch(shard -> shard.leader().equals(slow.getName()));
-assertThat(monitor.takeStatus().orElseThrow().jobs().get(0).restartCount()).isZero();
-}
+    void leadersLeaveALogNodeWithASlowDiskWithoutARestart() {
+        SimulatedHost slow = cluster.getLogNodes().get(0);
+        assertThat(cluster.refreshTopology().shards())
+                .anyMatch(shard -> shard.leader().equals(slow.getName()));
+        slow.getDisk().setLatency(Duration.ofMillis(80), Duration.ofMillis(160));
+        simulator.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.refreshTopology().shards())
+                .noneMatch(shard -> shard.leader().equals(slow.getName()));
+        assertThat(monitor.takeStatus().orElseThrow().jobs().get(0).restartCount())
+                .isZero();
+    }
 
-private List<SimulatedHost> listWorkers(int hostIndex) {
+    private List<SimulatedHost> listWorkers(int hostIndex) {
         return cluster.getWorkers().subList(hostIndex * WORKERS_PER_HOST, (hostIndex + 1) * WORKERS_PER_HOST);
     }
 

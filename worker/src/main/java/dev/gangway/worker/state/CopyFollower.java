@@ -7,16 +7,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads one
- * key group at a time, and the log reads each response while the previous one is applied. On a loop with tasks it applies
- * small slices and pauses after each, so that they keep their latency.
+ * key group at a time, and the log reads each response while the previous one is applied. It applies small
+ * slices, so that the tasks on its loop keep their latency.
  */
 public final class CopyFollower {
-    /** About half a millisecond of work. */
-    private static final int SLICE_BYTES = 64 << 10;
+    private static final long SLICE_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final int MIN_SLICE_BYTES = 4 << 10;
+    private static final int MAX_SLICE_BYTES = 128 << 10;
 
     private final EventLoop loop;
     private final ReplicaStore store;
@@ -30,6 +32,9 @@ public final class CopyFollower {
     private EventLoop.@Nullable Timer timer;
     private int nextIndex;
 
+    /** What took {@link #SLICE_NS} last time. Most of a slice's work follows its batches, so a clock could not end it. */
+    private long sliceBytes = MIN_SLICE_BYTES;
+
     /** What distinguishes the kinds of copies. */
     public interface Policy {
         /** Returns the copy to update now, or null to skip the key group in this pass. */
@@ -42,7 +47,7 @@ public final class CopyFollower {
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
 
-        /** The time over which the reads of one pass are spread. It bounds what a copy lacks when it takes over. */
+        /** The time over which the reads of one pass are spread. It bounds what a copy lacks when it takes over. 0 if a move waits for the pass, which then never pauses. */
         long getPassIntervalNs();
 
         /** Runs when each key group has reached the end of its changelog or was skipped. */
@@ -105,7 +110,7 @@ public final class CopyFollower {
         timer = loop.schedule(0, () -> applySlice(replica, response.batches().iterator(), continues));
     }
 
-    /** A copy takes at most half of the time of a loop with tasks. */
+    /** Tasks run between two slices. Unless a move waits for it, a copy also leaves half of the time to the host's other loops. */
     private void applySlice(KeyGroupReplica replica, Iterator<byte[]> batches, boolean continues) {
         if (!batches.hasNext()) {
             endResponse(replica, continues);
@@ -113,14 +118,17 @@ public final class CopyFollower {
         }
         long startNs = loop.getNanoTime();
         List<byte[]> slice = new ArrayList<>();
-        for (int byteCount = 0; batches.hasNext() && byteCount < SLICE_BYTES; ) {
+        int byteCount = 0;
+        while (batches.hasNext() && byteCount < sliceBytes) {
             byte[] batch = batches.next();
             slice.add(batch);
             byteCount += batch.length;
         }
         replica.followBatches(slice, policy.getMaxStoredBytes(replica.getId()));
+        long workNs = loop.getNanoTime() - startNs;
+        sliceBytes = Math.max(MIN_SLICE_BYTES, Math.min(MAX_SLICE_BYTES, byteCount * SLICE_NS / Math.max(1, workNs)));
         if (batches.hasNext() || continues) {
-            long pauseNs = policy.sharesLoop() ? loop.getNanoTime() - startNs : 0;
+            long pauseNs = policy.getPassIntervalNs() == 0 ? 0 : workNs;
             timer = loop.schedule(pauseNs, () -> applySlice(replica, batches, continues));
         } else {
             endResponse(replica, false);
