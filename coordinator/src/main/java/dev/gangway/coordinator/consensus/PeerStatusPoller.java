@@ -47,17 +47,18 @@ final class PeerStatusPoller implements AutoCloseable {
                 channels.put(nodeId, createChannel(address, RatisSettings.createTlsConfig(config)));
             }
         });
-        channels.values().forEach(channel -> watchConnection(channel, channel.getState(false)));
+        channels.forEach((nodeId, channel) -> watchConnection(nodeId, channel));
     }
 
-    /** Polls as soon as a connection closes, which is how the end of the leader's process is noticed. */
-    private void watchConnection(ManagedChannel channel, ConnectivityState state) {
+    /** Polls as soon as a connection closes, which is how the end of the leader's process is noticed. It polls only that replica: an election needs answers of the others to later requests, which an outstanding one would delay. */
+    private void watchConnection(String nodeId, ManagedChannel channel) {
+        ConnectivityState state = channel.getState(false);
         if (state != ConnectivityState.SHUTDOWN) {
             channel.notifyWhenStateChanged(state, () -> {
                 if (state == ConnectivityState.READY) {
-                    supervisorThread.execute(this::pollPeers);
+                    supervisorThread.execute(() -> pollPeer(nodeId, channel));
                 }
-                watchConnection(channel, channel.getState(false));
+                watchConnection(nodeId, channel);
             });
         }
     }
@@ -93,14 +94,13 @@ final class PeerStatusPoller implements AutoCloseable {
     /** Sends a request to each replica that has none outstanding. */
     void pollPeers() {
         lastPollNs = System.nanoTime();
-        channels.forEach((nodeId, channel) -> {
-            if (pendingNodeIds.add(nodeId)) {
-                requestStatus(nodeId, channel);
-            }
-        });
+        channels.forEach(this::pollPeer);
     }
 
-    private void requestStatus(String nodeId, ManagedChannel channel) {
+    private void pollPeer(String nodeId, ManagedChannel channel) {
+        if (!pendingNodeIds.add(nodeId)) {
+            return;
+        }
         long requestNs = System.nanoTime();
         ClientCalls.asyncUnaryCall(
                 channel.newCall(RecoveryRpc.GET_STATUS, createOptions(STATUS_TIMEOUT_MS)),

@@ -37,6 +37,9 @@ final class StallMonitor {
     private static final long MAX_OUTLIER_TIMEOUT_MS = 20_000;
     private static final long SLOW_COMMIT_MS = 200;
 
+    /** An attempt begins with a backlog, and its new members with cold code, so that some hosts are briefly saturated. */
+    private static final long CATCH_UP_PERIOD_MS = 5_000;
+
     /** Above two consecutive retransmission timeouts of TCP and one epoch. */
     private static final long BROKEN_LINK_TIMEOUT_MS = 1_000;
 
@@ -49,6 +52,7 @@ final class StallMonitor {
     private final SlowWorkerDetector slowWorkers;
     private final BrokenLinkDetector brokenLinks;
     private final long firstEpoch;
+    private final long startMs;
     private long completeEpoch;
     private long lastProgressMs;
     private long lastRestoreProgressMs;
@@ -65,9 +69,10 @@ final class StallMonitor {
         brokenLinks = new BrokenLinkDetector(membership, waits);
         firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
         completeEpoch = driver.getCollector().getCompleteEpoch();
-        lastProgressMs = clock.getTimeMs();
-        lastRestoreProgressMs = lastProgressMs;
-        logHealthySinceMs = lastProgressMs;
+        startMs = clock.getTimeMs();
+        lastProgressMs = startMs;
+        lastRestoreProgressMs = startMs;
+        logHealthySinceMs = startMs;
     }
 
     void recordProgress(MemberProgress progress) {
@@ -125,7 +130,7 @@ final class StallMonitor {
         long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
         boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
         sampleBottleneck(slow && !membership.getDelays().areWorkersOverloaded());
-        return slow ? excludeSlowWorkers() : null;
+        return slow && nowMs - startMs >= CATCH_UP_PERIOD_MS ? excludeSlowWorkers() : null;
     }
 
     /** While a worker is excluded, general packet loss is as likely as a second broken link. */
