@@ -56,3 +56,35 @@ Ratis waiting 3 s for the old channel to close.
 
 One network thread for each gRPC role, to save threads, made every close wait 2 s for Netty's quiet period, and the Ratis tests took
 113 s instead of 70 s. The shared default group starts its threads lazily anyway.
+
+## Directory syncs
+
+Ratis 3.3.0 syncs the content of its open segment and of its metadata file, and nothing else.
+
+| unsynced operation | consequence of a power loss | now |
+|---|---|---|
+| the rename of the file with the term and the vote | none: a restarted replica has a new peer id, and never reads that file | |
+| creating a segment | acknowledged entries in a file without a name | synced before the first acknowledgement |
+| truncating and renaming a segment | a discarded suffix could return, and be read in place of the entries that replaced it | the same |
+| installing a snapshot | the entries that follow have no base | synced with the first of them, and when it is loaded |
+
+The state machine's `flush` hook runs on the log's thread before each sync. Syncing the directory there every time would force a journal commit per entry on ext4. A list of names misses a truncation that
+creates the same name again, and a modification time is too coarse. So the open segment's inode is compared, and held open so that it is not reused. That costs 2% of the coordinators' CPU.
+This was established by reading and has a unit test; no file system that loses such a name was tried.
+
+## CPU
+
+Three coordinators at 100 commits/s, side by side with the earlier code on 8 busy cores, 35 s after the start. Cores in total, and in brackets those of the JIT compilers:
+
+| | run 1 | run 2 | run 3 | context switches per second |
+|---|---|---|---|---|
+| before | 1.12 (0.45) | 1.30 (0.41) | 0.87 (0.25) | 5,300 to 5,800 |
+| after | 0.51 (0.11) | 0.65 (0.13) | 0.47 (0.10) | 4,400 to 4,800 |
+
+Three changes were made together: compile thresholds of a fifth, gRPC handlers on the network thread, and status polls every 500 ms while all is well, with a closed connection noticed from the channel's state.
+Most of the gain is earlier compilation, so it shrinks with time: the earlier code was at 0.53 to 0.66 cores without the compilers after 4 minutes. gRPC and its Netty are 37% of what remains, and futex calls 25%.
+
+- **C1 alone** stayed at 0.77 cores where the default reached 0.53, and its elections were no faster.
+- **Elections were slower at first.** From the kill to an active leader, on 6 cores each: 152, 202 and 168 ms before; 246, 319 and 175 after; 196, 254 and 143 with the default thresholds;
+  271, 298 and 290 with gRPC's executor. One cause was a poll of the other follower that was outstanding when the election needed a newer one; that is fixed, and was not measured again.
+- **A transport of blocking sockets** would remove about half of the wake-ups. It was not built: Ratis pipelines appends only over gRPC, so a follower's slow sync would delay heartbeats.

@@ -44,3 +44,39 @@ real processes (9 workers, no input, a 32-core host that other work kept at a lo
 
 The first restart is probably slow because its code runs for the first time, on the coordinator and on the spare worker. That was not profiled, and the
 run was not repeated on a quiet host. Killing the active coordinator and then a log node in the same run restarted nothing.
+
+## Hosts and links
+
+At 150 workers on 15 hosts, a killed or partitioned host stalled the job for 1.9 to 5.1 s, and a broken link for 7.3 s. `RecoveryStallTest` reproduces them with the production
+code, 15 hosts of 11 workers and round trips of 2 to 6 ms. Its stalls count no computation, so each extra restart is nearly free there and is not on real hosts.
+
+| fault | before: restarts, stall in ms | after |
+|---|---|---|
+| a host's workers killed; their sockets close 30 ms apart | 10, 397 | 1, 303 |
+| a host partitioned | 2, 1,556 | 1, 852 |
+| the link between two hosts broken | 2, 5,291 | 1, 1,250 |
+| a worker paused | 1, 652 | 1, 656 |
+| a worker drained | 1, 89 | 1, 87 |
+
+On one real host with 150 workers and 50,000 events/s, killing ten of them took 4 restarts and stalled consumers for 769 ms; with the change, 1 restart and 516 and 324 ms.
+Those are single runs, and the shuffle's routing changed between them.
+
+- **The restart deployed to the dead host.** Its spare worker had the longer timeout of an idle node, and was the preferred target, since its host now had the fewest tasks. The coordinator
+  now probes a lost worker's host first. The first version instead took a silent host's idle workers along without a probe, which saved 200 ms. At 150 members it
+  still restarted twice: a spare that had just taken over was busy, but had the warm-up timeout.
+- **One slow host set every timeout.** The longest gap of any node now counts only for its own host, unless a quarter of the hosts have such gaps. On one host nothing changes.
+- **A stall of a second replaced every shuffle connection**, since all of them were silent for that long. The limit is now 4 s, above the longest detection. Not measured.
+- **A broken link needs no timeout of TCP.** The first version looked for two workers that wait for each other. With relays the cycle passes through up to four workers, so members now report the
+  shuffle step that they wait in: the senders for the earliest step have all sent. The same rule keeps a relay from being blamed for the worker that it waits for.
+- **Survivors no longer keep their member indexes.** That saved connections in a grid. With cells, a worker from another host in a gap would split a host's cell.
+
+Not solved: under heavy packet loss, three retransmission timeouts in a row look like a broken link, and cost one host for 20 s. A change of an input shard's leader delays the watermark
+by 250 ms by definition, so draining a log node cannot meet a stall of 250 ms.
+
+## Coordinator failover
+
+While no leader was known, each node opened a new connection every 20 to 40 ms, and after the election needed up to three more. A coordinator now holds them for up to 200 ms. The new leader
+sends the topology only to workers that lack it, and CBOR messages have no field names. None of these was measured by itself. Together, on one host with 150 workers, consumers stalled for
+576 and 688 ms against 611 ms before, which is no gain. What remains is about 100 ms until the election starts, 100 to 160 ms of election, and the new leader's first run of its code.
+
+The planner also computed the balanced placement four times a second on the coordinator's loop. It now does so only when its input changes.

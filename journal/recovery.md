@@ -91,3 +91,17 @@ Every run in this table was recounted and exact, except the last.
 - **A slow shared disk moved log leaders.** A successor had only to be not stalled at that instant, and on a shared disk the nodes stall in
   turn. It must now have been quick during the leader's whole stall.
 - **Every job update discarded all state**, although no update changes an existing stage. The profile of the prepare led to it.
+
+## A faster preload
+
+One key group with 4.2M ids and its windows, onto a loop whose own tasks take 150,000 events/s. Times are from the start of `node drain`, which itself takes about 1 s. Each is one run on a busy host, and the operators
+changed between them.
+
+| variant | time | P99 per second in ms: before, and the worst while loading |
+|---|---|---|
+| one response of 128 KiB at a time, then a pause of twice the work | 19.9 s | about 130, 146 |
+| the next 256 KiB requested first, slices of 64 KiB, a pause equal to the work (chosen for a loop with tasks) | 15.0 s | about 160, 226 |
+| slices of 0.5 ms and no pause (chosen for a loop without tasks) | 11.3 s | about 165, 303 |
+
+So it is not several times faster. The guess was that round trips dominate; the time is mostly the operators' work, and without a pause that work delays the tasks. Slices now always follow the measured work, since
+a byte of a window batch costs many times more than a byte of an id.

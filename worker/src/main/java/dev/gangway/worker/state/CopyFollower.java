@@ -47,7 +47,7 @@ public final class CopyFollower {
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
 
-        /** The time over which the reads of one pass are spread. It bounds what a copy lacks when it takes over. 0 if a move waits for the pass, which then never pauses. */
+        /** The time over which the reads of one pass are spread. It bounds what a copy lacks when it takes over. */
         long getPassIntervalNs();
 
         /** Runs when each key group has reached the end of its changelog or was skipped. */
@@ -110,7 +110,7 @@ public final class CopyFollower {
         timer = loop.schedule(0, () -> applySlice(replica, response.batches().iterator(), continues));
     }
 
-    /** Tasks run between two slices. Unless a move waits for it, a copy also leaves half of the time to the host's other loops. */
+    /** A copy takes at most half of the time of a loop with tasks; more raised their latency (journal/recovery.md). */
     private void applySlice(KeyGroupReplica replica, Iterator<byte[]> batches, boolean continues) {
         if (!batches.hasNext()) {
             endResponse(replica, continues);
@@ -128,7 +128,7 @@ public final class CopyFollower {
         long workNs = loop.getNanoTime() - startNs;
         sliceBytes = Math.max(MIN_SLICE_BYTES, Math.min(MAX_SLICE_BYTES, byteCount * SLICE_NS / Math.max(1, workNs)));
         if (batches.hasNext() || continues) {
-            long pauseNs = policy.getPassIntervalNs() == 0 ? 0 : workNs;
+            long pauseNs = policy.sharesLoop() ? workNs : 0;
             timer = loop.schedule(pauseNs, () -> applySlice(replica, batches, continues));
         } else {
             endResponse(replica, false);
