@@ -81,8 +81,13 @@ public final class AttemptDriver {
         this.committer = committer;
         health = new ShardHealth(membership);
         group = requireNonNull(job.findActiveGroup());
-        pacer = new EpochPacer(group.members().size(), fixedEpochIntervalMs);
+
         deployment = Deployments.buildDeployment(job, store.getCommitted().getTopologyVersion());
+        pacer = new EpochPacer(
+                deployment.members().stream()
+                        .map(member -> member.address().host())
+                        .toList(),
+                fixedEpochIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
         collector = new EpochCollector(job, group.members().size());
         metrics = new AttemptMetrics(clock, deployment, pacer);
