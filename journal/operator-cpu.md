@@ -81,6 +81,57 @@ Only reasoned about:
 - Keeping a cold key's times in its record removes both expiry misses, but needs a second representation for hot keys, late events and undo.
 - Merging an entry's time byte with its key's tag saves 2.5 of 103 log bytes per event, which does not justify a new stored format.
 
+## Under C1
+
+With 150 workers on one host, the JVMs use only C1, and each finds its caches cold at every wake-up. The benchmark plays that with 13K events/s, 4 key groups,
+`-XX:TieredStopAtLevel=1` and the option `COLD_CACHES`. The builds alternated in one JVM every 500 ms of event time for 12 s, with no other load on their cores;
+a cell has the means of the three thirds. The host's speed still varied by 50% from minute to minute, so compare only within a column.
+
+| change | C1, cold caches | C2, 30K events/s |
+|---|---|---|
+| before | 1,924, 1,975, 1,866 | 1,229, 1,091, 1,130 |
+| No zero counts and no long division: C1 compiles them to branches and calls | 1,794, 1,840, 1,762 | 1,228, 1,080, 1,151 |
+| A unique row and a short Avro count row are each written in one method | 1,723, 1,782, 1,736 | 1,175, 1,051, 1,114 |
+| The usual record header is read as one word; keys are copied by words | 1,598, 1,662, 1,615 | 1,137, 1,009, 1,124 |
+| Not kept: `Unsafe` with two bounds checks instead of a `VarHandle` | 1,667, 1,721, 1,672 | 1,200, 1,040, 1,103 |
+| Not kept: `Unsafe` with no bounds check | 1,513, 1,548, 1,506 | 1,163, 1,009, 1,041 |
+
+That is 15% with C1 and 5% with C2. Later each key group kept its reference to the buffers of its thread, since `ThreadLocal.get` is a native call under C1: no gain with
+4 key groups, and 2,753, 2,143, 2,185 to 2,639, 2,117, 2,097 with 32.
+
+- We expected the accessors and the CRC to be several times slower under C1. C1 inlines a `VarHandle`, and the CRC is not among the top 48 methods of its
+  profile. The whole pipeline takes only 1.4 to 1.6 times as long as with C2, so at 2M events/s the operators need about 3 cores either way.
+- Larger inlining limits, in JVMs that shared a core, on three cores: `C1MaxInlineSize=70` gained 0 to 4%, and 120 gained 11 to 17% for twenty times the
+  compilation time (`C1InlineStackLimit=40` in both; alone it gained nothing). That is not worth it at the start of 150 JVMs.
+- With 1, 4 and 16 key groups an event took 1,652, 1,783 and 2,400 ns. So a key group costs about 15 µs per epoch for its three stages, which is 7% at the default of 4.
+
+These gained nothing, with 125K events/s and C2 (before: 627, 772, 927) or with C1 (1,203, 1,178, 1,085), and were not kept:
+
+| attempt, each on top of the previous one | C2 | C1 |
+|---|---|---|
+| Releasing each window entry right behind its expiry, while its record should still be cached | 639, 778, 935 | 1,204, 1,163, 1,074 |
+| Loading the next KiB of a bucket before held records are stored in it | 649, 777, 934 | 1,231, 1,183, 1,085 |
+| `System.arraycopy` for a held record | 663, 778, 948 | 1,217, 1,171, 1,080 |
+
+With C2 about 30% of the profile is cache misses in the tables, and no other method has more than 3%. Keeping a cold key's times in its hash slot would remove
+four of a card event's five misses, which we estimate at 20% of the operators. It was not built: a worker would still take well over 1 µs.
+
+## Late events
+
+An overloaded producer makes every event late, and a late event cost three times the CPU and nearly four times the log bytes of another, which added to the overload.
+With the option `LATE`:
+
+| change | C1, cold caches | C2 | log bytes per event |
+|---|---|---|---|
+| before | 6,388, 6,608, 5,714 | 2,589, 3,006, 2,502 | 388 |
+| The row is written without a JSON generator, and its detail is "event_time is 12 ms late" | 4,324, 4,535, 3,917 | 1,906, 2,173, 1,831 | 314 |
+| The index of late entries holds record addresses, not log positions | 3,848, 3,808, 3,557 | 1,709, 1,899, 1,612 | 314 |
+
+The remaining 210 bytes of a row are the contract's fields, with the id in both key and value. Compression was only reasoned about: gzip is the one codec
+that every client has, and it would cost more CPU than the rest of a late event.
+
+Of the 103 bytes of an event that is on time, about 76 are output rows in Kafka's format, and 17 are its id in the changelog. So the changelog format was left as it is.
+
 ## One millisecond
 
 A changelog batch is read by its timestamp, so one millisecond cannot be split. Above the frame limit, no log node could accept the append.

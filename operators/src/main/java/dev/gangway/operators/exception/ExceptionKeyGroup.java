@@ -22,6 +22,7 @@ public final class ExceptionKeyGroup {
         final Key id = new Key();
     }
 
+    private final Scratch scratch = SCRATCH.get();
     private final int keyGroup;
     private final HeldRecords heldRecords;
 
@@ -40,17 +41,16 @@ public final class ExceptionKeyGroup {
         if (!heldRecords.startRelease(watermark)) {
             return;
         }
-        Scratch scratch = SCRATCH.get();
         scratch.rowWriter.start(rows, keyGroup, 0);
         while (heldRecords.releaseNext(scratch.released)) {
             for (int index = 0; index < scratch.released.getRecordCount(); index++) {
-                writeRow(scratch, index);
+                writeRow(index);
             }
         }
         scratch.rowWriter.finish();
     }
 
-    private static void writeRow(Scratch scratch, int index) {
+    private void writeRow(int index) {
         byte[] array = scratch.released.getArray();
         int idLengthOffset = scratch.released.getOffset(index) + ExceptionRecords.ID_LENGTH_OFFSET;
         int idLength = (int) Bytes.getVarint(array, idLengthOffset);

@@ -70,6 +70,7 @@ public abstract class SegmentedHashTable {
         }
     }
 
+    private final Scratch scratch = SCRATCH.get();
     private final MemoryAccount memory;
     private long[][] directory = {EMPTY_SEGMENT};
     private int directoryDepth;
@@ -113,7 +114,7 @@ public abstract class SegmentedHashTable {
      * @param probeLength the number of slots after the home slot to load
      */
     protected final void prefetchSlots(int[] hashes, int fromIndex, int toIndex, int probeLength) {
-        int[] targets = SCRATCH.get().getPrefetchTargets(3 * (toIndex - fromIndex));
+        int[] targets = scratch.getPrefetchTargets(3 * (toIndex - fromIndex));
         long[][] segments = directory;
         int length = 0;
         for (int hashIndex = fromIndex; hashIndex < toIndex; hashIndex++, length += 3) {
@@ -233,7 +234,7 @@ public abstract class SegmentedHashTable {
         for (int directoryIndex = 0; directoryIndex < loadIndexes.length; directoryIndex++) {
             long[] segment = directory[directoryIndex];
             int liveCount = loadIndexes[directoryIndex] - FIRST_SLOT_INDEX;
-            long[] liveSlots = SCRATCH.get().getLiveSlots(liveCount);
+            long[] liveSlots = scratch.getLiveSlots(liveCount);
             System.arraycopy(segment, FIRST_SLOT_INDEX, liveSlots, 0, liveCount);
             refillSegment(getFirstHash(directoryIndex), liveSlots, liveCount, false);
         }
@@ -269,7 +270,7 @@ public abstract class SegmentedHashTable {
 
     private void rebuildSegment(int hash) {
         long[] segment = getSegment(hash);
-        long[] liveSlots = SCRATCH.get().getLiveSlots(segment.length);
+        long[] liveSlots = scratch.getLiveSlots(segment.length);
         refillSegment(hash, liveSlots, slotCount == 0 ? 0 : collectLiveSlots(segment, liveSlots), true);
     }
 
@@ -339,8 +340,7 @@ public abstract class SegmentedHashTable {
     }
 
     /** Inserts live slots into an empty segment. A bitmap finds each free index without an unpredictable branch. */
-    private static void fillSegment(long[] segment, long[] liveSlots, int fromIndex, int toIndex) {
-        Scratch scratch = SCRATCH.get();
+    private void fillSegment(long[] segment, long[] liveSlots, int fromIndex, int toIndex) {
         int lastWord = segment.length / Long.SIZE;
         if (scratch.usedBits.length <= lastWord) {
             scratch.usedBits = new long[2 * lastWord + 1];

@@ -27,6 +27,7 @@ public final class WindowInput {
         }
     }
 
+    private final Scratch scratch = SCRATCH.get();
     private final int keyGroup;
     private final Slide slide;
     private final CombiningSampler sampler = new CombiningSampler();
@@ -48,17 +49,16 @@ public final class WindowInput {
         if (!heldRecords.startRelease(watermark)) {
             return;
         }
-        Scratch scratch = SCRATCH.get();
         scratch.combiner.discardIncrements();
         scratch.changelogWriter.start(changelog, keyGroup);
         while (heldRecords.releaseNext(scratch.released)) {
-            combineRecords(scratch);
+            combineRecords();
         }
         scratch.combiner.drainIncrements();
         scratch.changelogWriter.finish();
     }
 
-    private void combineRecords(Scratch scratch) {
+    private void combineRecords() {
         ReleasedRecords released = scratch.released;
         byte[] array = released.getArray();
         for (int index = 0; index < released.getRecordCount(); index++) {

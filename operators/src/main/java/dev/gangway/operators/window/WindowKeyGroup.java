@@ -25,6 +25,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
     };
 
+    private final WindowScratch scratch = WindowScratch.getCurrent();
     private final int keyGroup;
     private final long largestSizeMs;
     private final boolean emitsEveryWindow;
@@ -89,7 +90,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     public void applyChangelog(byte[] batch, int offset, int length) {
         if (pendingBatches.isEmpty() && getPendingBytes() <= MAX_DIRECT_BYTES) {
             wrapBatch(batch, offset, length);
-            appendEntries(batch, WindowScratch.getCurrent());
+            appendEntries(batch);
         } else {
             storeChangelog(batch, offset, length);
         }
@@ -131,8 +132,7 @@ public final class WindowKeyGroup implements KeyGroupState {
                     || (batchCount > 0 && countWork() >= workLimit)) {
                 return false;
             }
-            WindowScratch scratch = WindowScratch.getCurrent();
-            appendEntries(pendingBatches.readFirst(scratch.entry, slidingWindow.getWindowEnd()), scratch);
+            appendEntries(pendingBatches.readFirst(scratch.entry, slidingWindow.getWindowEnd()));
             pendingBatches.removeFirst();
         }
         return emitThrough(watermark, workLimit, rows);
@@ -220,7 +220,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     private ChangelogReader wrapBatch(byte[] batch, int offset, int length) {
-        ChangelogReader entry = WindowScratch.getCurrent().entry;
+        ChangelogReader entry = scratch.entry;
         long endTime = Math.max(log.getLastTime() + 1, pendingBatches.getEndTime());
         entry.wrapBatch(batch, offset, length, Math.max(endTime, slidingWindow.getWindowEnd()));
         return entry;
@@ -231,7 +231,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the log. */
-    private void appendEntries(byte[] batch, WindowScratch scratch) {
+    private void appendEntries(byte[] batch) {
         EntryBatch entries = scratch.batch;
         while (entries.readEntries(scratch.entry, batch)) {
             keys.acquireRecords(entries);
@@ -245,7 +245,7 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page. */
     private void releaseRecords(long endPosition) {
-        EntryBatch entries = WindowScratch.getCurrent().batch;
+        EntryBatch entries = scratch.batch;
         while (releaseCursor.getPosition() < endPosition) {
             int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, entries.addresses);
             releaseCursor.skipEntries(addressCount);
@@ -255,7 +255,6 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** Returns whether no work is left up to {@code targetEnd}. It always advances by at least one window end. */
     private boolean advanceWindow(long targetEnd, long suppressedThrough, long workLimit, BatchSink rows) {
-        WindowScratch scratch = WindowScratch.getCurrent();
         CountRowWriter rowWriter = scratch.rowWriter;
         rowWriter.start(rowEncoder, rows, keyGroup);
         long windowEnd = findNextWindowEnd(suppressedThrough);

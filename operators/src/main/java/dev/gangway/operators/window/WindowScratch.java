@@ -3,7 +3,7 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.state.ChangelogReader;
 import java.util.Arrays;
 
-/** Buffers that all window key groups of a thread share. */
+/** Buffers that all window key groups of a thread share. Each looks them up once: under C1 that is a native call. */
 final class WindowScratch {
     private static final ThreadLocal<WindowScratch> CURRENT = ThreadLocal.withInitial(WindowScratch::new);
 
