@@ -32,9 +32,11 @@ Faults 1, 2, 3, 5 and 7 were found by reading, and were not reproduced on real p
 5. **A coordinator deleted its older log before the newer one was durable.** After a process crash the newer one may be only in the page cache. It is now synced first.
 6. **Metadata with a missing field decoded to null or 0.** It is now refused with the field's name. This showed that the stored-data fixture was older than
    the standby field. No release had written that format, so the fixture was created again.
-7. **Not fixed: a forgotten librdkafka producer must restart.** After 7 idle days, or above 50,000 pairs in a shard, its next batch is out of order. Kafka
+7. **A forgotten librdkafka producer had to restart.** After 7 idle days, or above 50,000 pairs in a shard, its next batch is out of order. Kafka
    accepts any sequence from an unknown producer. Doing so would let a new producer's second batch overtake its first in a failover, which is far more common.
    A creation time in the producer id would tell the two apart, but leaves fewer random bits, and a collision drops records silently. The error loses nothing.
+   It was fixed later: each shard keeps a Bloom filter of the producers that it has evicted, and only those may continue at any sequence, as in Kafka's `ProducerAppendInfo`. It has no false negatives, and a
+   false positive gets Kafka's behaviour. Never evicting by time was rejected, since the count limit would remain. `ProducerTest` covers it; no real client was left idle.
 
 Ratis creates and renames segment files without syncing their directory. The reader accepts a segment under either name, and ext4 and XFS make a new file's name durable
 with the file. POSIX does not promise that, so it was closed later: see [consensus-tuning.md](consensus-tuning.md#directory-syncs).

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link LogWarmUp} on a thread of its own, while the node serves. Its failure does not affect the node. */
 final class LogWarmUpRunner {
     private static final Logger LOG = LoggerFactory.getLogger(LogWarmUpRunner.class);
-    private static final int ROUND_COUNT = Integer.getInteger("gangway.warmRounds", 600);
+    private static final int ROUND_COUNT = 400;
     private static final long TIMEOUT_MS = 5_000;
 
     /** With fewer processors, the warm-up would take the CPU that the node needs to start and catch up. */
@@ -22,7 +22,7 @@ final class LogWarmUpRunner {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage logs every outcome.
     static void startWarmUp() {
-        if (Runtime.getRuntime().availableProcessors() < MIN_PROCESSOR_COUNT || ROUND_COUNT == 0) {
+        if (Runtime.getRuntime().availableProcessors() < MIN_PROCESSOR_COUNT) {
             return;
         }
         long startNs = System.nanoTime();

@@ -5,29 +5,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups a leader's entries into flushes. A flush costs a sync on every replica and two messages for each follower,
- * whatever its size, so a busy shard flushes at a fixed interval and a quiet one at once. See journal/log-group-commit.md.
+ * whatever its size, so the interval after a flush grows with its entry count: a quiet shard barely waits, and a busy one reaches
+ * the maximum. See journal/log-group-commit.md.
  */
 final class FlushScheduler {
-    private static final long INTERVAL_NS = Long.getLong("gangway.flushUs", 4000) * 1000;
+    private static final long INTERVAL_PER_ENTRY_NS = 2_000_000;
+    private static final long MAX_INTERVAL_NS = 8_000_000;
 
     private final EventLoop loop;
     private final Runnable flush;
     private EventLoop.@Nullable Timer timer;
     private boolean taskSubmitted;
-    private long lastFlushNs;
+    private int deferrableEntryCount;
+    private long nextFlushNs;
 
     FlushScheduler(EventLoop loop, Runnable flush) {
         this.loop = loop;
         this.flush = flush;
-        lastFlushNs = loop.getNanoTime() - INTERVAL_NS;
+        nextFlushNs = loop.getNanoTime();
     }
 
-    /** Flushes once the interval since the previous flush has passed, and never inside the call. */
+    /** Called for each entry that may wait for the interval to pass. Never flushes inside the call. */
     void scheduleFlush() {
+        deferrableEntryCount++;
         if (taskSubmitted || timer != null) {
             return;
         }
-        long delayNs = lastFlushNs + INTERVAL_NS - loop.getNanoTime();
+        long delayNs = nextFlushNs - loop.getNanoTime();
         if (delayNs > 0) {
             timer = loop.schedule(delayNs, this::runFlush);
         } else {
@@ -50,7 +54,8 @@ final class FlushScheduler {
     private void runFlush() {
         timer = null;
         taskSubmitted = false;
-        lastFlushNs = loop.getNanoTime();
+        nextFlushNs = loop.getNanoTime() + Math.min(MAX_INTERVAL_NS, deferrableEntryCount * INTERVAL_PER_ENTRY_NS);
+        deferrableEntryCount = 0;
         flush.run();
     }
 }

@@ -1,0 +1,44 @@
+package dev.gangway.log.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.simulatedruntime.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class FlushSchedulerTest {
+    private final Simulator simulator = new Simulator(1);
+    private final EventLoop loop =
+            simulator.addHost("log").start().createEnvironment().loop();
+    private final long startNs = loop.getNanoTime();
+    private final List<Long> flushTimesMs = new ArrayList<>();
+    private final FlushScheduler scheduler =
+            new FlushScheduler(loop, () -> flushTimesMs.add(Math.round((loop.getNanoTime() - startNs) / 1e6)));
+
+    private void scheduleAt(long timeUs, Runnable action) {
+        loop.schedule(TimeUnit.MICROSECONDS.toNanos(timeUs), action);
+    }
+
+    @Test
+    void flushesQuietShardAtOnce() {
+        for (long timeUs = 0; timeUs < 10_000; timeUs += 3_000) {
+            scheduleAt(timeUs, scheduler::scheduleFlush);
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(flushTimesMs).containsExactly(0L, 3L, 6L, 9L);
+    }
+
+    @Test
+    void flushesBusyShardAtMaximumIntervalUnlessEntryIsUrgent() {
+        for (long timeUs = 0; timeUs < 20_000; timeUs += 300) {
+            scheduleAt(timeUs, scheduler::scheduleFlush);
+        }
+        scheduleAt(21_000, scheduler::scheduleImmediateFlush);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(flushTimesMs).containsExactly(0L, 2L, 10L, 18L, 21L);
+    }
+}
