@@ -34,7 +34,7 @@ journal and with `discard`. The hypervisor's other guests vary, so **each row is
 ## Recycling segments
 
 Retention renames a segment's file instead of deleting it, and the shard's next segment overwrites it. That avoids the discard, the block allocation, the inode update
-and, while the file is still cached, the allocation of pages. The last was over half of a write's CPU, because this hypervisor makes the first touch of a page slow.
+and, while the file is still cached, the allocation of pages. The last was over half of the CPU of `writev`, because this hypervisor makes the first touch of a page slow.
 
 | hazard | answer |
 |---|---|
@@ -44,10 +44,18 @@ and, while the file is still cached, the allocation of pages. The last was over 
 | a short segment holds a large file for ever | A sealed segment is truncated to its entries, which also keeps it identical on all replicas |
 | a slow read returns the next segment's bytes | A read whose segment was deleted meanwhile fails |
 
-Eight workers now hold 1.8M events/s on this disk, at 815 to 825 MB/s, in three runs of 45 to 60 s with 8 to 10 s of retention. The acknowledgement's P99 was 41 ms in the quietest. That is with all of the
-log's changes together; recycling was not measured by itself in a cluster. It does nothing until retention first deletes, which for a changelog is after the largest window.
+Eight workers at 1.8M events/s, 815 to 825 MB/s, with 8 s of topic retention. The runs were not alternated, and the later code has other changes too, so recycling's own gain in a cluster is unknown.
 
-The device is then near its limit. An epoch's rows and changelogs, 24 MB over three replicas at 40 ms, arrive at once, and the append's P50 of 17 to 22 ms is the time to write them.
+| code | log cores | append P50 / P99, ms | steal, cores |
+|---|---|---|---|
+| 0.1.0 | 4.59 | 37 / 103 | 1.0 |
+| recycling, flushes every 4 ms, one entry per request | 3.95 | 22 / 71 | 2.3 |
+| the same with reused index arrays | 3.96 | 21 / 92 | 2.1 |
+
+**0.1.0 held this rate too**, so the earlier limit of 600 MB/s was the hypervisor's on that day, not a property of the code. Recycling does nothing until retention first deletes, which for a
+changelog is after the largest window.
+
+The device is then near its limit. An epoch's rows and changelogs, 24 MB over three replicas at 40 ms, arrive at once, and the append's P50 is about the time to write them.
 Delaying the third replica would shorten that on a shared disk, and lengthen the tail everywhere else; it was only reasoned about.
 
 ## Bytes

@@ -21,7 +21,7 @@ copies a byte range. A batch is indexed in the segment that *decides* it, not th
 committed. The price is that retention keeps the older segment that such an index points into.
 
 Each segment has its own directory, because the disk orders mutations per directory and an index write or a deletion would otherwise sit in front of an append.
-Each producer batch is its own entry, which lets the sequence check see the previous batch without a staging area; entries still share a write.
+Each producer batch was its own entry at first; [log-cpu.md](log-cpu.md) says why a request now shares one.
 
 ## Measurements
 
@@ -57,4 +57,4 @@ sliced, composed and released for the disk and for each follower. Small entries 
 once, used 1.0 and 0.9 cores in their three loops. The guess had been a quarter; the profile is flat, and wake-ups and syncs are most of the rest.
 
 Direct I/O was tried in a C program with 27 files that each sync 232 KiB: 551 MB/s against 648 through the page cache, on a busy host. Overwriting existing files gave 864 MB/s,
-so recycling segments might gain a third. Neither was built.
+so recycling segments might gain a third. [log-disk.md](log-disk.md) continues from here.

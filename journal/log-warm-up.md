@@ -15,7 +15,7 @@ interpreted its code during exactly those requests. With C1 only, its loop also 
 | **scratch nodes on an in-memory network and a disk that stores nothing** | built |
 
 The scratch nodes run on their own thread, because loading classes on the node's loop would stall its heartbeats. They have their own buffer pool, so all of their memory is garbage afterwards.
-600 rounds are 96,000 batches on two replicas, and take 3.3 to 3.5 s and about 1.6 s of that thread's CPU. With fewer than 4 processors the warm-up is skipped.
+The measurements used 600 rounds, 96,000 batches on two replicas, which took 3.3 to 3.5 s and about 1.6 s of that thread's CPU. With the longer flush interval, 400 rounds fit that time. With fewer than 4 processors the warm-up is skipped.
 
 ## Measurements
 
@@ -27,7 +27,10 @@ Three log nodes, no job, 500K events/s into 150 partitions for 2 s, one run each
 | with | 21 ms | 0 | 22 ms |
 | with, a second load on the same cluster | 15 ms | 0 | 14 ms |
 
-COLDRESULT
+A second run with the warm-up had a largest delay of 28 ms. Its counterpart without one is unusable, because the load generator paused for a second.
+
+**It does not remove the late records of a cold cluster.** With a job on 8 workers at 500K events/s, one 12 s run each had 0.19% with it and 0.21% without; the log's loops used 0.68 and 0.89 cores in the first 8 s. The host is then busy with
+the compilers of workers, coordinators and the recount, which is the likely cause, but that was not isolated.
 
 ## What it found
 

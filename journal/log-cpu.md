@@ -1,0 +1,34 @@
+# The log loop's CPU
+
+## Problem
+
+A node's loop is one thread, and handles about 230,000 batches a second at 2M events/s on 150 workers. Its profile is flat. The changes below were not measured one by one; the shares are from
+profiles before each.
+
+| cost | share of the loop | change |
+|---|---|---|
+| an entry for each produced batch: buffer, checksum, waiter and cache copy, on three replicas | about a third, with C1 | one entry for each request and shard |
+| the producer table allocated and relinked for each batch | 9% with C1 | a ring of longs for each partition; producers are relinked once per request |
+| a read went through collectors and two binary searches | 4% with C1 | a read in the open segment is direct, and searches from the end |
+| the tail cache's tree of chunks | 6% | an array |
+| encoding an index field by field, in one task | 2.5% with C1 | a bulk copy |
+| the leader's responsiveness, three clock reads for each partition of a fetch | 2% with C1 | once per tick and commit |
+
+Together, with flushes every 4 ms, at 1.8M events/s on 8 workers: 1.4 cores in three loops for 0.1.0, and 1.1 and 1.2 after. With C1 only, 48 workers and 400K events/s the loops stayed at 2.1 cores, but the epoch fell
+from 35 to 24 ms, and the append's P50 from 48 to 21 ms; other modules changed between these two runs. What remains is mostly copies, checksums and wake-ups.
+
+## Young collections
+
+Pauses at 1.8M events/s were 15 to 30 ms, about one a second, mostly system time. The index arrays of a segment grew by doubling and lived for two segments, so each was copied twice, into memory that had never been touched.
+A new segment now reuses the arrays of the one that was released last. The collector's threads fell from 0.18 to 0.02 cores, and the last 20 pauses had a median of 5 ms, with a maximum of 19 (one run each).
+
+## Waiting for a core
+
+With 150 workers at 600K events/s on 24 cores, the log took 3.3 to 3.6 cores, and its threads waited for a core longer than they ran. Raising the workers' niceness from 10 to 19 within one run cut a log thread's wait
+per wake-up from 100-210 µs to 60-80 µs, and the workers waited that much longer: the latency did not improve. `SCHED_IDLE` made it worse. The host lacked CPU, not priorities.
+
+## Not built
+
+- Socket I/O on the loop would save six of ten hand-offs, but adds the I/O threads' 0.4 cores to the loop's 0.4 at this rate.
+- Fetch sessions: nearly every partition has rows in every epoch.
+- `io.netty.buffer.checkAccessible=false`: the checks are up to 12% of the samples, probably the cache misses that the next access would take, and they catch a use after release.
