@@ -84,6 +84,8 @@ Three coordinators at 100 commits/s, side by side with the earlier code on 8 bus
 Three changes were made together: compile thresholds of a fifth, gRPC handlers on the network thread, and status polls every 500 ms while all is well, with a closed connection noticed from the channel's state.
 Most of the gain is earlier compilation, so it shrinks with time: the earlier code was at 0.53 to 0.66 cores without the compilers after 4 minutes. gRPC and its Netty are 37% of what remains, and futex calls 25%.
 
+- **The lower compile thresholds were removed again**, so the table overstates what remains: about a sixth fewer context switches, whose CPU was not measured by itself. They made elections slower
+  (below), and the compilers of three idle coordinators still used 0.37 cores a minute after the start.
 - **C1 alone** stayed at 0.77 cores where the default reached 0.53, and its elections were no faster.
 - **Elections were slower at first.** From the kill to an active leader, on 6 cores each: 152, 202 and 168 ms before; 246, 319 and 175 after; 196, 254 and 143 with the default thresholds;
   271, 298 and 290 with gRPC's executor. One cause was a poll of the other follower that was outstanding when the election needed a newer one; that is fixed, and was not measured again.

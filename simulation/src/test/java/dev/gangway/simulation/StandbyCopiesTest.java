@@ -43,14 +43,15 @@ class StandbyCopiesTest {
             "job-exceptions");
 
     @Test
-    void copiesDoubleTheStateUnlessMemoryIsShort() {
+    void copiesAddToTheStateUnlessMemoryIsShort() {
         long ownedBytes = measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, false);
         assertThat((double) measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, true) / ownedBytes)
-                .isBetween(1.5, 2.1);
+                .as("a copy has the ids, but no index")
+                .isBetween(1.2, 1.8);
 
         long shortLimitBytes = ownedBytes / WORKER_COUNT * 3 / 2;
         assertThat((double) measureStateBytes(shortLimitBytes, true) / ownedBytes)
-                .isBetween(0.9, 1.3);
+                .isBetween(0.9, 1.1);
     }
 
     /** Requires that the job never restarts. */

@@ -37,8 +37,6 @@ public final class Installation {
                 List.of("@" + configDirectory.resolve("common.jvm"), "@" + configDirectory.resolve("node.jvm")));
         if (role == NodeRole.WORKER) {
             options.add("@" + configDirectory.resolve("worker.jvm"));
-        } else if (role == NodeRole.COORDINATOR) {
-            options.add("@" + configDirectory.resolve("coordinator.jvm"));
         }
         String archiveFile = System.getProperty(ARCHIVE_PROPERTY);
         if (archiveFile != null) {
