@@ -80,3 +80,11 @@ sends the topology only to workers that lack it, and CBOR messages have no field
 576 and 688 ms against 611 ms before, which is no gain. What remains is about 100 ms until the election starts, 100 to 160 ms of election, and the new leader's first run of its code.
 
 The planner also computed the balanced placement four times a second on the coordinator's loop. It now does so only when its input changes.
+
+## An idle cluster
+
+An idle worker's control loop woke 12 times a second: for the coordinator's heartbeats, its own, and its silence timer. Each wake-up cost about 0.5 ms, since code that runs so rarely stays interpreted. All three
+now have a period of 1 s while the worker holds no attempt, and a heartbeat announces that. Detection while a job runs is unchanged; a spare worker needs up to 3 s to leave a silent coordinator.
+
+A minute after their start, 150 idle workers with their log and coordinators used 0.94 cores in one run, of which 0.28 were JIT compilers. The earlier figure was 1.2. The control loops
+fell from 0.91 cores, measured 15 s after the start, to 0.27.

@@ -44,3 +44,6 @@ overloaded cluster showed that it blamed the slowest worker there, so it now sta
 ## Results
 
 In simulation with 150 members, a worker that was stopped for 250 of every 280 ms lost its tasks after 2.7 s; before, it still had them after 5 s, where the test ends.
+
+One run on real processes (8 workers, 4 log nodes, 200,000 events/s, exact) throttled a log leader and then a worker with `--fault slow`. The leaders left after 1.4 s, and the tasks after
+2.5 s. P99 was back at its usual level within a second of each move, and both exclusions outlasted two coordinator failovers.
