@@ -47,7 +47,8 @@ A copy only stores its entries while the share that one member takes over from o
 | 16: one key group of 4.7M ids and 940K card events | stored | cards indexed, merchants stored |
 | 4 | indexed | indexed |
 
-So the saving is for large groups and low rates. The 150 and 16 rows were not run with a fault here. With a stored copy an id takes 53 bytes, so the goal of 40
+So the saving is for large groups and low rates. The 150 and 16 rows were not run with a fault here. One run of 16 workers at 300K events/s, where all copies
+are only stored, had a stall of 633 ms after a kill, and exact rows. With a stored copy an id takes 53 bytes, so the goal of 40
 is still missed: the two copies of the id and its time alone take 37.
 
 ## Wrong guesses

@@ -61,7 +61,7 @@ public final class MemoryAccount {
         }
     }
 
-    /** Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two. */
+    /** Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two; from 128 KiB on, to slightly less. */
     public byte[] acquireBuffer(int minBytes) {
         byte[] buffer = pool.acquireBuffer(minBytes);
         addBytes(buffer.length);

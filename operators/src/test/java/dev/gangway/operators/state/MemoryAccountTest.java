@@ -26,6 +26,17 @@ class MemoryAccountTest {
     }
 
     @Test
+    void largeBufferWithItsHeaderFillsWholeHeapRegions() {
+        MemoryAccount account = MemoryAccount.createUnlimited();
+        byte[] buffer = account.acquireBuffer(600_000);
+        account.recycleBuffer(buffer);
+
+        assertThat(buffer.length).isBetween((1 << 20) - 64, (1 << 20) - 16);
+        assertThat(account.acquireBuffer(buffer.length + 1).length).isBetween((2 << 20) - 64, (2 << 20) - 16);
+        assertThat(account.acquireBuffer(buffer.length)).isSameAs(buffer);
+    }
+
+    @Test
     void closedAccountNoLongerCountsForItsParent() {
         MemoryAccount grandchild = child.createChild();
         grandchild.addBytes(100);
