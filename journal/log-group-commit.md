@@ -22,7 +22,18 @@ switched the interval every 3 s. Each row is the mean of four periods. Cores exc
 ## Choice
 
 A quiet shard should not wait 8 ms to save nothing. The interval after a flush is 2 ms for each batch entry in it, at most 8 ms, so it reaches the maximum above one entry in 2 ms. Commits, fences and clock entries
-flush at once. This rule was not compared with the fixed intervals.
+flush at once.
+
+The price shows on a small cluster. One run of 8 workers at 300K events/s switched this rule's maximum every 3 s; latencies are medians of each second's value:
+
+| maximum | log cores | disk requests/s | P50 | P99 |
+|---|---|---|---|---|
+| none | 4.76 | 22,200 | 106 | 147 |
+| 2 ms | 4.68 | 21,800 | 107 | 141 |
+| 4 ms | 4.39 | 17,700 | 116 | 146 |
+| **8 ms** | 4.01 | 15,100 | 115 | 151 |
+
+About 9 ms of the median buy a sixth of the log's CPU and a third of its disk requests, and those limit the large cluster.
 
 Waiting for the previous flush to commit was reasoned about: between hosts it adds a round trip, and a slow follower would set the pace.
 
