@@ -73,9 +73,9 @@ public final class GangwayMain {
         groups.forEach((name, group) -> commandLine.addSubcommand(createGroup(name, group, arguments)));
         ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
-                .registerConverter(Address.class, createConverter(text -> Address.parse(text.strip())))
+                .registerConverter(Address.class, createConverter(text -> Address.parseAddress(text.strip())))
                 .registerConverter(Duration.class, createConverter(GangwayMain::parseDuration))
-                .registerConverter(ByteSize.class, createConverter(ByteSize::parse))
+                .registerConverter(ByteSize.class, createConverter(ByteSize::parseSize))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_WIDTH)

@@ -51,13 +51,13 @@ public final class Coordinator {
     }
 
     public void start() {
-        environment.loop().execute(() -> {
+        environment.loop().executeTask(() -> {
             nextTransferNs = environment.loop().getNanoTime();
             environment
                     .network()
                     .listen(
                             config.getListenAddress(),
-                            connection -> new NodeConnection(environment, connection, this::register));
+                            connection -> new NodeConnection(environment, connection, this::registerNode));
             log.start(stateMachine);
         });
     }
@@ -66,9 +66,9 @@ public final class Coordinator {
         return adminService;
     }
 
-    private void register(NodeConnection connection, NodeMessage.Registration registration) {
+    private void registerNode(NodeConnection connection, NodeMessage.Registration registration) {
         if (leader != null) {
-            leader.getMembership().register(connection, registration);
+            leader.getMembership().registerNode(connection, registration);
         } else {
             redirector.redirectNode(connection, registration);
         }
@@ -110,7 +110,8 @@ public final class Coordinator {
         if (nowNs - nextTransferNs < 0 || log.getHealthyReplicas().size() < 2) {
             return false;
         }
-        LOG.warn("Coordinator {} hears fewer than half of the nodes, and transfers leadership", config.nodeId());
+        LOG.warn(
+                "Coordinator {} receives from fewer than half of the nodes, and transfers leadership", config.nodeId());
         nextTransferNs = nowNs + TRANSFER_INTERVAL_NS;
         log.transferLeadership();
         return true;

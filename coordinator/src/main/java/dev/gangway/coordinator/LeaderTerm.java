@@ -75,7 +75,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         if (store.getProposed().getClusterId() == null) {
             UUID clusterId =
                     new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
-            store.propose(List.of(new Change.InitializeCluster(clusterId.toString())));
+            store.proposeChanges(List.of(new Change.InitializeCluster(clusterId.toString())));
         }
         executor.reconcileExecutions();
     }
@@ -107,7 +107,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
-    public void end() {
+    public void endTerm() {
         clock.stop();
         owner.onTermEnd();
     }

@@ -43,11 +43,12 @@ class AdmissionTest {
         AdminService leader = cluster.getLeaderService();
         List<CompletableFuture<JobStatus>> firstTries = new ArrayList<>();
         for (AdminRequest.SubmitJob request : requests) {
-            cluster.simulator.schedule(
+            cluster.simulator.scheduleAction(
                     Duration.ofNanos(random.nextLong(2_000_000)), () -> firstTries.add(leader.submitJob(request)));
         }
         if (seed % 3 == 0) {
-            cluster.simulator.schedule(Duration.ofNanos(random.nextLong(8_000_000)), cluster.getLeaderHost()::kill);
+            cluster.simulator.scheduleAction(
+                    Duration.ofNanos(random.nextLong(8_000_000)), cluster.getLeaderHost()::killProcess);
         }
         cluster.runForMs(10);
         if (seed % 3 != 0) {
@@ -61,17 +62,18 @@ class AdmissionTest {
         for (AdminRequest.SubmitJob request : requests) {
             String name = request.spec().name();
             try {
-                admitted.add(cluster.call(admin -> admin.submitJob(request)).name());
+                admitted.add(
+                        cluster.callAdmin(admin -> admin.submitJob(request)).name());
             } catch (AdminException e) {
                 assertThat(e.getError().kind()).isEqualTo(Kind.REFUSED_FOR_SLOTS);
                 assertThat(e).hasMessageContaining("needs 400 slots, but 200 are free");
                 assertThat(cluster.checker.listDeployments(name)).isEmpty();
-                assertThat(cluster.call(AdminService::listTopics))
+                assertThat(cluster.callAdmin(AdminService::listTopics))
                         .noneMatch(topic -> topic.name().startsWith(name + "-"));
             }
         }
         assertThat(admitted).hasSize(1);
-        assertThat(cluster.call(AdminService::listJobs))
+        assertThat(cluster.callAdmin(AdminService::listJobs))
                 .extracting(JobStatus::name)
                 .isEqualTo(admitted);
         assertThat(cluster.getJob(admitted.get(0)).attempt()).isEqualTo(1);
@@ -102,7 +104,7 @@ class AdmissionTest {
     void workerLostDuringDeploymentLeavesNoTaskOfThatAttemptStarted() {
         SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 1);
         cluster.behavior.prepareDelayMs = 100;
-        cluster.simulator.schedule(Duration.ofMillis(50), cluster.getHost("worker-1")::kill);
+        cluster.simulator.scheduleAction(Duration.ofMillis(50), cluster.getHost("worker-1")::killProcess);
         assertThat(cluster.submitJob("job", 4).parallelism()).isEqualTo(3);
         List<Deployment> deployments = cluster.checker.listDeployments("job");
         assertThat(deployments).hasSize(2);
@@ -122,7 +124,7 @@ class AdmissionTest {
         assertRefused(() -> cluster.getJob("other"), Kind.NOT_FOUND, "other");
         cluster.changeJob("job", AdminService::cancelJob);
         assertRefused(() -> cluster.submitJob("job", 1), Kind.CONFLICT, "topic delete");
-        cluster.call(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("id", JobSpecs.INPUT_TOPIC)));
+        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("id", JobSpecs.INPUT_TOPIC)));
         assertRefused(() -> cluster.submitJob("third", 1), Kind.INVALID, "source.topic");
     }
 
@@ -131,7 +133,7 @@ class AdmissionTest {
         SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 1);
         cluster.submitJob("job", 4);
         Stream.of("worker-0", "worker-1", "worker-2")
-                .forEach(id -> cluster.getHost(id).kill());
+                .forEach(id -> cluster.getHost(id).killProcess());
         cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.WAITING_FOR_SLOTS, 1);
         assertRefused(() -> cluster.submitJob("later", 1), Kind.REFUSED_FOR_SLOTS, "needs 4 slots, but 0 are free");
     }

@@ -40,7 +40,7 @@ class CoordinatorFailoverTest {
             assertThat(after.committedWatermark()).isGreaterThan(before.committedWatermark());
 
             if (leader.isPaused()) {
-                leader.resume();
+                leader.resumeProcess();
             }
             cluster.runForMs(5_000);
             assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt())
@@ -51,17 +51,17 @@ class CoordinatorFailoverTest {
 
     private static void injectFault(SimulatedCluster cluster, SimulatedHost leader, Fault fault) {
         switch (fault) {
-            case KILL -> leader.kill();
+            case KILL -> leader.killProcess();
             case POWER_LOSS -> leader.cutPower();
-            case PAUSE -> leader.pause();
+            case PAUSE -> leader.pauseProcess();
             case SHORT_PAUSE_OF_ALL -> {
                 SimulatedCluster.COORDINATOR_IDS.forEach(
-                        id -> cluster.getHost(id).pause());
+                        id -> cluster.getHost(id).pauseProcess());
                 cluster.runForMs(1_500);
                 SimulatedCluster.COORDINATOR_IDS.forEach(
-                        id -> cluster.getHost(id).resume());
+                        id -> cluster.getHost(id).resumeProcess());
             }
-            case PARTITION_FROM_NODES -> cluster.simulator.getNetwork().isolate(leader);
+            case PARTITION_FROM_NODES -> cluster.simulator.getNetwork().isolateHost(leader);
             case DRAIN -> {
                 cluster.changeNode(leader.getName(), AdminService::drainNode);
                 cluster.waitUntil(() -> cluster.getNode(leader.getName()).safeToStop(), 1);
@@ -73,8 +73,8 @@ class CoordinatorFailoverTest {
     void workerThatDiesWithTheLeaderIsReplacedAfterTheGracePeriod() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
         String failedWorkerId = cluster.submitJob("job", 4).workers().get(0);
-        cluster.getLeaderHost().kill();
-        cluster.getHost(failedWorkerId).kill();
+        cluster.getLeaderHost().killProcess();
+        cluster.getHost(failedWorkerId).killProcess();
         JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 5);
         assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly(failedWorkerId);
     }
@@ -87,7 +87,7 @@ class CoordinatorFailoverTest {
         long epoch = cluster.getJob("job").committedEpoch();
         cluster.simulator.getHosts().forEach(SimulatedHost::cutPower);
         for (SimulatedHost host : cluster.simulator.getHosts()) {
-            host.restart();
+            host.restartProcess();
             cluster.runForMs(500);
         }
         JobStatus job = cluster.waitUntilRunning("job", status -> true, 10);
@@ -113,11 +113,11 @@ class CoordinatorFailoverTest {
             SimulatedHost host =
                     random.nextInt(6) == 0 ? cluster.getLeaderHost() : hosts.get(random.nextInt(hosts.size()));
             switch (random.nextInt(12)) {
-                case 0 -> host.kill();
+                case 0 -> host.killProcess();
                 case 1 -> host.cutPower();
-                case 2 -> host.pause();
-                case 3 -> host.restart();
-                case 4 -> cluster.simulator.getNetwork().isolate(host);
+                case 2 -> host.pauseProcess();
+                case 3 -> host.restartProcess();
+                case 4 -> cluster.simulator.getNetwork().isolateHost(host);
                 case 5 -> cluster.simulator.getNetwork().resetConnections(host);
                 case 6 ->
                     cluster.simulator
@@ -146,9 +146,9 @@ class CoordinatorFailoverTest {
         SimulatedCluster.COORDINATOR_IDS.forEach(id -> cluster.consensus.setIsolated(id, false));
         for (SimulatedHost host : cluster.simulator.getHosts()) {
             if (host.isPaused()) {
-                host.resume();
+                host.resumeProcess();
             } else if (!host.isRunning()) {
-                host.restart();
+                host.restartProcess();
             }
         }
     }

@@ -30,8 +30,8 @@ class HostFailureTest {
         startJob();
         for (int index = 0; index < FIRST_HOST_IDS.size(); index++) {
             var host = cluster.getHost(FIRST_HOST_IDS.get(index));
-            host.pause();
-            cluster.simulator.schedule(Duration.ofMillis(120L * index), host::kill);
+            host.pauseProcess();
+            cluster.simulator.scheduleAction(Duration.ofMillis(120L * index), host::killProcess);
         }
         assertOneRestartWithoutFirstHost(0.4);
     }
@@ -39,14 +39,14 @@ class HostFailureTest {
     @Test
     void partitionedHostCausesOneRestartThatAvoidsItsSpareWorker() {
         startJob();
-        FIRST_HOST_IDS.forEach(id -> cluster.simulator.getNetwork().isolate(cluster.getHost(id)));
+        FIRST_HOST_IDS.forEach(id -> cluster.simulator.getNetwork().isolateHost(cluster.getHost(id)));
         assertOneRestartWithoutFirstHost(1.1);
     }
 
     @Test
     void killedWorkerOnALiveHostCostsOneMoreRoundTrip() {
         startJob();
-        cluster.getHost("worker-0").kill();
+        cluster.getHost("worker-0").killProcess();
         cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofMillis(5));
         assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
                 .contains("worker-1", "worker-2");

@@ -71,11 +71,11 @@ class JobLifecycleTest {
         cluster.runForMs(1_500);
         assertThat(cluster.getClusterStatus().freeSlots()).isEqualTo(16);
         assertThat(cluster.countRunningTasks()).isZero();
-        assertThat(cluster.call(admin -> admin.describeTopic(JobSpecs.INPUT_TOPIC))
+        assertThat(cluster.callAdmin(admin -> admin.describeTopic(JobSpecs.INPUT_TOPIC))
                         .pinnedBy())
                 .containsExactly("job");
         assertRefused(
-                () -> cluster.call(
+                () -> cluster.callAdmin(
                         admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("id", JobSpecs.INPUT_TOPIC))),
                 Kind.CONFLICT,
                 "job job");
@@ -167,7 +167,7 @@ class JobLifecycleTest {
             cluster.changeJob(name, AdminService::cancelJob);
             for (String suffix : List.of("-unique", "-cards", "-merchants", "-exceptions")) {
                 AdminRequest.DeleteTopic request = new AdminRequest.DeleteTopic(name + suffix, name + suffix);
-                cluster.call(admin -> admin.deleteTopic(request));
+                cluster.callAdmin(admin -> admin.deleteTopic(request));
             }
             snapshotBytes.add(cluster.consensus.getSnapshotBytes());
         }

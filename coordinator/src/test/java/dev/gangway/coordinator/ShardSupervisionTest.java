@@ -47,9 +47,9 @@ class ShardSupervisionTest {
         assertThat(leaders).containsExactlyInAnyOrder("log-0", "log-1", "log-2");
         assertThat(listLeaders(cluster, TopicKind.INPUT)).containsExactlyInAnyOrderElementsOf(leaders);
 
-        cluster.getHost("log-1").kill();
+        cluster.getHost("log-1").killProcess();
         waitUntilLeadersLeave(cluster, "log-1", 0.1);
-        cluster.getHost("log-1").restart();
+        cluster.getHost("log-1").restartProcess();
         cluster.runForMs(10_000);
         assertThat(listLeaders(cluster, TopicKind.OUTPUT)).doesNotContain("log-1");
         cluster.waitUntil(() -> listLeaders(cluster, TopicKind.OUTPUT).equals(leaders), 20);
@@ -58,7 +58,7 @@ class ShardSupervisionTest {
     @Test
     void silentLeaderIsReplaced() {
         SimulatedCluster cluster = startJob(3);
-        cluster.getHost("log-0").pause();
+        cluster.getHost("log-0").pauseProcess();
         waitUntilLeadersLeave(cluster, "log-0", 1.5);
     }
 
@@ -129,8 +129,8 @@ class ShardSupervisionTest {
     void noReplicaIsReplacedWhileAnotherIsDown() {
         SimulatedCluster cluster = startJob(3);
         cluster.addLogNode();
-        cluster.getHost("log-0").kill();
-        cluster.getHost("log-1").kill();
+        cluster.getHost("log-0").killProcess();
+        cluster.getHost("log-1").killProcess();
         cluster.runForMs(10_000);
         assertThat(listShards(cluster)).allMatch(shard -> !shard.replicas().contains("log-3"));
         assertThat(listShards(cluster).get(0).detail()).contains("log-0 is down", "log-1 is down");
@@ -146,11 +146,11 @@ class ShardSupervisionTest {
     @Test
     void drainIsSafeOnlyWhileTheOtherReplicasAreAMajority() {
         SimulatedCluster cluster = startJob(3);
-        cluster.getHost("log-2").kill();
+        cluster.getHost("log-2").killProcess();
         cluster.changeNode("log-0", AdminService::drainNode);
         cluster.runForMs(3_000);
         assertThat(cluster.getNode("log-0").safeToStop()).isFalse();
-        cluster.getHost("log-2").restart();
+        cluster.getHost("log-2").restartProcess();
         cluster.waitUntil(() -> cluster.getNode("log-0").safeToStop(), 3);
         assertThat(cluster.getNode("log-0").ledShardCount()).isZero();
     }
@@ -167,7 +167,7 @@ class ShardSupervisionTest {
         assertThat(listShards(cluster))
                 .allMatch(shard ->
                         shard.healthyReplicas().size() == 3 && !shard.replicas().contains("log-0"));
-        cluster.getHost("log-0").kill();
+        cluster.getHost("log-0").killProcess();
         cluster.waitUntil(() -> cluster.getNode("log-0") == null, 2);
     }
 

@@ -38,7 +38,7 @@ class SlowNodeTest {
         // Without its leaders' load the node is far less slow.
         cluster.throttleHost("log-1", 23, 10);
         cluster.runForMs(30_000);
-        cluster.getLeaderHost().kill();
+        cluster.getLeaderHost().killProcess();
         cluster.runForMs(70_000);
         assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.EXCLUDED);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
@@ -56,7 +56,7 @@ class SlowNodeTest {
 
         cluster.runForMs(500);
         cluster.changeNode("log-1", AdminService::undrainNode);
-        cluster.getLeaderHost().kill();
+        cluster.getLeaderHost().killProcess();
         cluster.waitUntil(() -> cluster.getNode("log-1").state() == NodeStatus.State.UP, 3);
     }
 
@@ -106,7 +106,7 @@ class SlowNodeTest {
         SimulatedCluster cluster = startJob();
         cluster.throttleHost("log-1", 550, 30);
         cluster.runForMs(20_000);
-        cluster.getHost("worker-1").pause();
+        cluster.getHost("worker-1").pauseProcess();
         cluster.waitUntil(() -> cluster.getJob("job").attempt() == 2, 0.7);
     }
 }

@@ -31,13 +31,13 @@ class TopicCommandsTest {
     private TopicStatus createTopic(String name, int partitionCount, TopicSchema schema) {
         AdminRequest.CreateTopic request =
                 new AdminRequest.CreateTopic(cluster.createRequestId(), name, partitionCount, null, null, schema);
-        return cluster.call(admin -> admin.createTopic(request));
+        return cluster.callAdmin(admin -> admin.createTopic(request));
     }
 
     private Reply sendRequest(LongFunction<NodeMessage> request) {
         FakeLogNode node = cluster.logNodes.get("log-0");
         long requestId = ++requestCount;
-        node.send(request.apply(requestId));
+        node.sendMessage(request.apply(requestId));
         cluster.waitUntil(() -> node.findReply(requestId) != null, 1);
         return node.findReply(requestId);
     }
@@ -60,12 +60,12 @@ class TopicCommandsTest {
             assertRefused(
                     () -> createTopic("topic", 1, new TopicSchema(JobSpec.Format.AVRO, text)), Kind.INVALID, "Avro");
         }
-        assertThat(cluster.call(AdminService::listTopics)).hasSize(1);
+        assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
     }
 
     @Test
     void alterChangesOnlyTheGivenSettings() {
-        TopicStatus topic = cluster.call(
+        TopicStatus topic = cluster.callAdmin(
                 admin -> admin.alterTopic(new AdminRequest.AlterTopic("id", JobSpecs.INPUT_TOPIC, null, 1_000L, null)));
         assertThat(topic.retentionBytes()).isEqualTo(1_000);
         assertThat(topic.retentionMs()).isEqualTo(Duration.ofHours(24).toMillis());
@@ -100,7 +100,7 @@ class TopicCommandsTest {
     }
 
     private TopicSchema getSchema(String name) {
-        return cluster.call(admin -> admin.getTopicSchema(name));
+        return cluster.callAdmin(admin -> admin.getTopicSchema(name));
     }
 
     @Test
@@ -131,7 +131,7 @@ class TopicCommandsTest {
                         .status())
                 .isEqualTo(Reply.Status.NOT_FOUND);
 
-        cluster.getLeaderHost().kill();
+        cluster.getLeaderHost().killProcess();
         cluster.runForMs(2_000);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .containsExactly(first, second);
@@ -143,8 +143,8 @@ class TopicCommandsTest {
     @Test
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
-        cluster.logNodes.get("log-0").send(new NodeMessage.LogHeartbeat(0, 0, 0, null, null));
-        cluster.logNodes.get("log-1").send(new NodeMessage.CommitOffsets(1, null, List.of()));
+        cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null));
+        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, null, List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
         assertThat(cluster.getClusterStatus().nodes()).allMatch(NodeStatus::alive);

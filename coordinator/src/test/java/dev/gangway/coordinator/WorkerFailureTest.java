@@ -26,7 +26,7 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(9, 8);
         cluster.runForMs(1_013);
         long killNs = cluster.simulator.getElapsedNs();
-        cluster.getHost("worker-3").kill();
+        cluster.getHost("worker-3").killProcess();
         cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofSeconds(1));
         long attempt = cluster.checker.getLastDeployment("job").attempt();
         cluster.simulator.runUntil(() -> cluster.checker.findStartTimeNs(attempt) != null, Duration.ofSeconds(1));
@@ -56,25 +56,25 @@ class WorkerFailureTest {
     @Test
     void jobShrinksWaitsResumesAndGrowsBackAfterAPreload() {
         SimulatedCluster cluster = startJob(4, 4);
-        cluster.getHost("worker-0").kill();
+        cluster.getHost("worker-0").killProcess();
         assertThat(cluster.waitUntilRunning("job", job -> job.parallelism() == 3, 1)
                         .reason())
                 .contains("3 of 4");
 
-        cluster.getHost("worker-1").kill();
-        cluster.getHost("worker-2").kill();
+        cluster.getHost("worker-1").killProcess();
+        cluster.getHost("worker-2").killProcess();
         cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.WAITING_FOR_SLOTS, 1);
         cluster.runForMs(10);
         assertThat(cluster.countRunningTasks()).isZero();
         assertThat(cluster.getJob("job").runningTasks()).isZero();
         assertThat(cluster.workers.get("worker-3").holdsState()).isTrue();
 
-        cluster.getHost("worker-1").restart();
+        cluster.getHost("worker-1").restartProcess();
         long attempt = cluster.waitUntilRunning("job", job -> job.parallelism() == 2, 3)
                 .attempt();
         cluster.behavior.preloadDelayMs = 4_000;
-        cluster.getHost("worker-0").restart();
-        cluster.getHost("worker-2").restart();
+        cluster.getHost("worker-0").restartProcess();
+        cluster.getHost("worker-2").restartProcess();
         cluster.runForMs(5_000);
         assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == attempt, 1)
                         .reason())
@@ -91,8 +91,8 @@ class WorkerFailureTest {
         SimulatedCluster cluster = new SimulatedCluster(1, 8, 4, 1);
         cluster.submitJob("first", 4);
         cluster.submitJob("second", 4);
-        List<String> victims = cluster.getJob("first").workers();
-        cluster.getHost(victims.get(0)).kill();
+        List<String> workerIds = cluster.getJob("first").workers();
+        cluster.getHost(workerIds.get(0)).killProcess();
         cluster.waitUntilRunning("first", job -> job.attempt() == 2 && job.parallelism() == 4, 1);
         cluster.waitUntilRunning("second", job -> job.parallelism() == 3, 1);
 
@@ -100,7 +100,7 @@ class WorkerFailureTest {
                 .filter(id -> cluster.getHost(id).isRunning())
                 .limit(4)
                 .toList()
-                .forEach(id -> cluster.getHost(id).kill());
+                .forEach(id -> cluster.getHost(id).killProcess());
         cluster.waitUntilRunning("first", job -> job.parallelism() == 3, 2);
         assertThat(cluster.getJob("second").state()).isEqualTo(JobState.WAITING_FOR_SLOTS);
         assertThat(cluster.countRunningTasks()).isEqualTo(12);
@@ -111,12 +111,12 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(12, 9);
         cluster.runForMs(21_000);
         List<String> paused = cluster.getJob("job").workers().subList(0, 3);
-        paused.forEach(id -> cluster.getHost(id).pause());
+        paused.forEach(id -> cluster.getHost(id).pauseProcess());
         cluster.runForMs(450);
         assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
         cluster.waitUntilRunning("job", job -> job.attempt() == 2, 0.4);
 
-        paused.forEach(id -> cluster.getHost(id).resume());
+        paused.forEach(id -> cluster.getHost(id).resumeProcess());
         cluster.runForMs(1_000);
         assertThat(paused).noneMatch(id -> cluster.workers.get(id).holdsState());
         assertThat(cluster.getJob("job").attempt()).isEqualTo(2);
@@ -127,9 +127,9 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(4, 4);
         // A pause during the warm-up, then pauses that grow as the load does.
         for (long pauseMs : new long[] {1_000, 0, 300, 700, 1_500}) {
-            cluster.getHost("worker-1").pause();
+            cluster.getHost("worker-1").pauseProcess();
             cluster.runForMs(pauseMs);
-            cluster.getHost("worker-1").resume();
+            cluster.getHost("worker-1").resumeProcess();
             cluster.runForMs(pauseMs == 0 ? 30_000 : 1_000);
         }
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
@@ -140,12 +140,12 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(8, 8);
         cluster.runForMs(21_000);
         Deployment before = cluster.checker.getLastDeployment("job");
-        cluster.workers.keySet().forEach(id -> cluster.getHost(id).pause());
+        cluster.workers.keySet().forEach(id -> cluster.getHost(id).pauseProcess());
         cluster.runForMs(15_000);
         assertThat(cluster.getJob("job").state()).isEqualTo(JobState.WAITING_FOR_SLOTS);
 
         for (String id : cluster.workers.keySet()) {
-            cluster.getHost(id).resume();
+            cluster.getHost(id).resumeProcess();
             cluster.runForMs(30);
             assertThat(cluster.workers.get(id).holdsState()).isTrue();
         }
@@ -207,7 +207,7 @@ class WorkerFailureTest {
         SimulatedCluster cluster = startJob(4, 4);
         for (int round = 0; round < 3; round++) {
             cluster.waitUntilRunning("job", job -> job.parallelism() == 4, 4);
-            cluster.getHost("worker-0").restart();
+            cluster.getHost("worker-0").restartProcess();
             cluster.runForMs(100);
         }
         cluster.runForMs(5_000);
@@ -270,7 +270,7 @@ class WorkerFailureTest {
         assertThat(cluster.changeNode("worker-0", AdminService::drainNode).safeToStop())
                 .isFalse();
         cluster.waitUntil(() -> cluster.getNode("worker-0").safeToStop(), 1);
-        cluster.getHost("worker-0").restart();
+        cluster.getHost("worker-0").restartProcess();
         cluster.changeNode("worker-1", AdminService::drainNode);
         cluster.runForMs(5_000);
         cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1);
@@ -280,7 +280,7 @@ class WorkerFailureTest {
         cluster.changeNode("worker-0", AdminService::undrainNode);
         cluster.waitUntil(() -> cluster.getNode("worker-1").safeToStop(), 1);
         cluster.changeNode("worker-1", AdminService::removeNode);
-        cluster.getHost("worker-1").kill();
+        cluster.getHost("worker-1").killProcess();
         cluster.waitUntil(() -> cluster.getNode("worker-1") == null, 2);
         cluster.waitUntilRunning("job", job -> job.attempt() == 3, 1);
     }

@@ -26,7 +26,7 @@ class ClockAndEventsTest {
         for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 20) {
             cluster.runForMs(20);
             LogRequest request = LogCluster.createFetch(1, 0, clockMs, 1_000);
-            if (cluster.request(1, request, Unpooled.EMPTY_BUFFER).response() instanceof LogResponse.Input input) {
+            if (cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response() instanceof LogResponse.Input input) {
                 events.addAll(input.partitions().get(0).events());
                 clockMs = input.partitions().get(0).clockMs();
             }
@@ -54,7 +54,7 @@ class ClockAndEventsTest {
     void stampsAppendTimeBetweenSendAndAcknowledgement() {
         for (int index = 0; index < 200; index++) {
             long sendMs = getTimeMs();
-            long appendMs = cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0))
+            long appendMs = cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
                     .appendTimeMs();
             assertThat(appendMs).isBetween(sendMs, getTimeMs());
         }
@@ -68,7 +68,7 @@ class ClockAndEventsTest {
         pollEvents(1_000);
         assertThat(clockMs).isBetween(getTimeMs() - 15, getTimeMs());
 
-        cluster.getHost("log2").kill();
+        cluster.getHost("log2").killProcess();
         pollEvents(15_000);
         assertThat(clockMs).isBetween(getTimeMs() - 20, getTimeMs());
     }
@@ -77,7 +77,7 @@ class ClockAndEventsTest {
     void recordsOutageForOwnFailover() {
         pollEvents(200);
         long failureMs = getTimeMs();
-        cluster.getHost("log0").kill();
+        cluster.getHost("log0").killProcess();
         List<LogEvent> events = pollEvents(1_500);
 
         assertThat(events).isNotEmpty().allMatch(event -> event.kind() == LogEvent.Kind.OUTAGE);
@@ -88,10 +88,10 @@ class ClockAndEventsTest {
     @Test
     void recordsOutageForPauseOfWholeCluster() {
         pollEvents(200);
-        cluster.getHost("coordinator").pause();
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).pause());
+        cluster.getHost("coordinator").pauseProcess();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).pauseProcess());
         cluster.runForMs(1_000);
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).resume());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).resumeProcess());
 
         LogEvent event = pollEvents(200).get(0);
         assertThat(event.timeMs() - event.sinceMs()).isGreaterThanOrEqualTo(1_000);
@@ -100,8 +100,8 @@ class ClockAndEventsTest {
     @Test
     void repeatsOutageWhileAnotherShardsLeaderIsSilent() {
         pollEvents(200);
-        cluster.getHost("coordinator").pause();
-        cluster.getHost("log1").pause();
+        cluster.getHost("coordinator").pauseProcess();
+        cluster.getHost("log1").pauseProcess();
         long pauseMs = getTimeMs();
         List<LogEvent> events = pollEvents(3_000);
 
@@ -129,9 +129,9 @@ class ClockAndEventsTest {
 
     @Test
     void recordsOnlyOrderlyClose() {
-        cluster.produce(1, 0, TestBatches.create(11, 0, 0, 1, 0, 0, 0));
-        long appendMs =
-                cluster.produce(2, 0, TestBatches.create(12, 0, 0, 1, 0, 0, 0)).appendTimeMs();
+        cluster.produceBatch(1, 0, TestBatches.createBatch(11, 0, 0, 1, 0, 0, 0));
+        long appendMs = cluster.produceBatch(2, 0, TestBatches.createBatch(12, 0, 0, 1, 0, 0, 0))
+                .appendTimeMs();
         cluster.callService("log0", service -> {
             service.closeProducerConnection(1, false);
             service.closeProducerConnection(2, true);

@@ -24,13 +24,14 @@ class JobShardTest {
     private final LogCluster cluster = new LogCluster(3);
     private final FakeCoordinator coordinator = cluster.getCoordinator();
 
-    private WorkerClient.Answer append(int topicId, long attempt, long epoch, long sequence) {
+    private WorkerClient.Answer appendBatch(int topicId, long attempt, long epoch, long sequence) {
         LogRequest.Append request = JobWorkload.createAppend(topicId, attempt, epoch, sequence);
-        return cluster.request(request.shardId(), request, JobWorkload.createBatch(attempt, epoch, 1_000));
+        return cluster.sendRequest(request.shardId(), request, JobWorkload.createBatch(attempt, epoch, 1_000));
     }
 
     private void appendOutput(long attempt, long epoch, long sequence) {
-        assertThat(append(OUTPUT_TOPIC, attempt, epoch, sequence).response()).isInstanceOf(LogResponse.Appended.class);
+        assertThat(appendBatch(OUTPUT_TOPIC, attempt, epoch, sequence).response())
+                .isInstanceOf(LogResponse.Appended.class);
     }
 
     private List<Long> readOutput() {
@@ -54,7 +55,7 @@ class JobShardTest {
 
         coordinator.startAttempt(2);
         appendOutput(2, 3, 0);
-        assertThat(append(OUTPUT_TOPIC, 1, 4, 3).hasCode(LogResponse.Code.FENCED))
+        assertThat(appendBatch(OUTPUT_TOPIC, 1, 4, 3).hasCode(LogResponse.Code.FENCED))
                 .isTrue();
         coordinator.commitEpoch(3);
 
@@ -67,10 +68,10 @@ class JobShardTest {
     @Test
     void appendsRepeatedSequenceOnceAcrossFailover() {
         appendOutput(1, 1, 0);
-        cluster.getHost(cluster.getLeader(OUTPUT_SHARD)).restart();
+        cluster.getHost(cluster.getLeader(OUTPUT_SHARD)).restartProcess();
         cluster.awaitHealthy();
         appendOutput(1, 1, 0);
-        assertThat(append(OUTPUT_TOPIC, 1, 3, 2).hasCode(LogResponse.Code.RETRY))
+        assertThat(appendBatch(OUTPUT_TOPIC, 1, 3, 2).hasCode(LogResponse.Code.RETRY))
                 .isTrue();
         coordinator.commitEpoch(3);
 
@@ -80,7 +81,7 @@ class JobShardTest {
     @Test
     void refusesEpochsOutOfOrderInOnePartition() {
         appendOutput(1, 2, 0);
-        assertThat(append(OUTPUT_TOPIC, 1, 1, 1).hasCode(LogResponse.Code.RETRY))
+        assertThat(appendBatch(OUTPUT_TOPIC, 1, 1, 1).hasCode(LogResponse.Code.RETRY))
                 .isTrue();
         coordinator.commitEpoch(1);
         assertThat(readOutput()).isEmpty();
@@ -88,22 +89,22 @@ class JobShardTest {
 
     @Test
     void holdsAppendAndChangelogReadUntilFence() {
-        append(CHANGELOG_TOPIC, 1, 1, 0);
-        cluster.getSimulator().schedule(Duration.ofMillis(300), () -> coordinator.startAttempt(1));
+        appendBatch(CHANGELOG_TOPIC, 1, 1, 0);
+        cluster.getSimulator().scheduleAction(Duration.ofMillis(300), () -> coordinator.startAttempt(1));
         WorkerClient.Answer answer =
-                cluster.request(CHANGELOG_SHARD, createChangelogFetch(2, 1, 0), Unpooled.EMPTY_BUFFER);
-        assertThat(TestBatches.parse(answer.payload()))
+                cluster.sendRequest(CHANGELOG_SHARD, createChangelogFetch(2, 1, 0), Unpooled.EMPTY_BUFFER);
+        assertThat(TestBatches.parseBatches(answer.payload()))
                 .extracting(TestBatches.Batch::value)
                 .containsExactly(1_000_001L);
 
-        cluster.getSimulator().schedule(Duration.ofMillis(300), () -> coordinator.startAttempt(1));
+        cluster.getSimulator().scheduleAction(Duration.ofMillis(300), () -> coordinator.startAttempt(1));
         appendOutput(3, 2, 0);
     }
 
     @Test
     void deposedLeaderNeverReportsOffsetOutOfRange() {
         String oldLeader = cluster.getLeader(OUTPUT_SHARD);
-        cluster.getSimulator().getNetwork().isolate(cluster.getHost(oldLeader));
+        cluster.getSimulator().getNetwork().isolateHost(cluster.getHost(oldLeader));
         coordinator.appointLeader(OUTPUT_SHARD, "log0");
         cluster.runForMs(50);
         appendOutput(1, 1, 0);
@@ -111,15 +112,16 @@ class JobShardTest {
         assertThat(readOutput()).hasSize(1);
 
         cluster.getSimulator()
-                .schedule(Duration.ofMillis(500), cluster.getSimulator().getNetwork()::healAllLinks);
-        assertThat(cluster.read(oldLeader, OUTPUT_TOPIC, 0, 2).status()).isEqualTo(Status.NOT_LEADER);
-        assertThat(cluster.read("log0", OUTPUT_TOPIC, 0, 3).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
+                .scheduleAction(Duration.ofMillis(500), cluster.getSimulator().getNetwork()::healAllLinks);
+        assertThat(cluster.readPartition(oldLeader, OUTPUT_TOPIC, 0, 2).status())
+                .isEqualTo(Status.NOT_LEADER);
+        assertThat(cluster.readPartition("log0", OUTPUT_TOPIC, 0, 3).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
     }
 
     @Test
     void trimsChangelogToPinAndKeepsBatchesDecidedInLaterSegment() {
         for (int epoch = 1; epoch <= 100; epoch++) {
-            append(CHANGELOG_TOPIC, 1, epoch, epoch - 1);
+            appendBatch(CHANGELOG_TOPIC, 1, epoch, epoch - 1);
             if (epoch % 20 == 0) {
                 coordinator.commitEpoch(epoch);
             }
@@ -127,12 +129,12 @@ class JobShardTest {
         coordinator.setPins(FakeCoordinator.createChangelogPin(60));
         cluster.runForMs(2_000);
 
-        assertThat(cluster.request(CHANGELOG_SHARD, createChangelogFetch(1, 100, 10), Unpooled.EMPTY_BUFFER)
+        assertThat(cluster.sendRequest(CHANGELOG_SHARD, createChangelogFetch(1, 100, 10), Unpooled.EMPTY_BUFFER)
                         .hasCode(LogResponse.Code.OUT_OF_RANGE))
                 .isTrue();
         WorkerClient.Answer answer =
-                cluster.request(CHANGELOG_SHARD, createChangelogFetch(1, 100, 60), Unpooled.EMPTY_BUFFER);
-        assertThat(TestBatches.parse(answer.payload()))
+                cluster.sendRequest(CHANGELOG_SHARD, createChangelogFetch(1, 100, 60), Unpooled.EMPTY_BUFFER);
+        assertThat(TestBatches.parseBatches(answer.payload()))
                 .extracting(TestBatches.Batch::timestampMs)
                 .isEqualTo(LongStream.rangeClosed(61, 100).boxed().toList());
         assertThat(coordinator.findReport("log1", CHANGELOG_SHARD).sizeBytes()).isLessThan(70_000);
@@ -140,20 +142,20 @@ class JobShardTest {
 
     @Test
     void reportsLossOfEveryReplica() {
-        append(CHANGELOG_TOPIC, 1, 1, 0);
+        appendBatch(CHANGELOG_TOPIC, 1, 1, 0);
         coordinator.commitEpoch(1);
         for (String nodeId : cluster.getNodeIds()) {
-            cluster.getHost(nodeId).kill();
-            cluster.getHost(nodeId).getDisk().wipe();
+            cluster.getHost(nodeId).killProcess();
+            cluster.getHost(nodeId).getDisk().eraseFiles();
         }
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
         coordinator.startAttempt(1);
 
-        assertThat(cluster.request(CHANGELOG_SHARD, createChangelogFetch(2, 1, 0), Unpooled.EMPTY_BUFFER)
+        assertThat(cluster.sendRequest(CHANGELOG_SHARD, createChangelogFetch(2, 1, 0), Unpooled.EMPTY_BUFFER)
                         .hasCode(LogResponse.Code.OUT_OF_RANGE))
                 .isTrue();
-        assertThat(append(OUTPUT_TOPIC, 2, 2, 0).hasCode(LogResponse.Code.OUT_OF_RANGE))
+        assertThat(appendBatch(OUTPUT_TOPIC, 2, 2, 0).hasCode(LogResponse.Code.OUT_OF_RANGE))
                 .isTrue();
     }
 }

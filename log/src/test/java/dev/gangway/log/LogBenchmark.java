@@ -71,23 +71,23 @@ public final class LogBenchmark {
                     new LogNodeConfig("log" + index, "host", address, address, List.of(coordinatorAddress)),
                     environment,
                     runtime.openDisk(directory.resolve("log" + index), environment.loop()));
-            environment.loop().execute(node::start);
+            environment.loop().executeTask(node::start);
             environments.add(environment);
             services.add(node.getPartitionService());
         }
-        client.loop().execute(() -> {
+        client.loop().executeTask(() -> {
             FakeCoordinator coordinator = new FakeCoordinator(client, coordinatorAddress, 3);
             coordinator.setRetention(Duration.ofDays(1), 300 << 20);
             coordinator.setPins();
             client.loop()
-                    .schedule(
+                    .scheduleTask(
                             endNs - System.nanoTime(),
                             () -> System.out.println(
                                     "leader epoch: " + coordinator.getShard(1).leaderEpoch()));
-            client.loop().schedule(startNs - System.nanoTime(), () -> {
+            client.loop().scheduleTask(startNs - System.nanoTime(), () -> {
                 startAppends(client, new Address("127.0.0.1", port + 2), OUTPUT_TOPIC, coordinator);
-                environments.get(0).loop().execute(() -> produce(0, new Load()));
-                environments.get(1).loop().execute(() -> produce(1, new Load()));
+                environments.get(0).loop().executeTask(() -> produceBatches(0, new Load()));
+                environments.get(1).loop().executeTask(() -> produceBatches(1, new Load()));
             });
         });
         TimeUnit.NANOSECONDS.sleep(measureNs - System.nanoTime());
@@ -107,20 +107,20 @@ public final class LogBenchmark {
         return environments.stream()
                 .mapToLong(environment -> CompletableFuture.supplyAsync(
                                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-                                environment.loop()::execute)
+                                environment.loop()::executeTask)
                         .join())
                 .toArray();
     }
 
     /** Sends the batches that are due. Those beyond the in-flight limit are skipped, which lowers the reported rate. */
-    private void produce(int nodeIndex, Load load) {
-        ByteBuf batch = TestBatches.create(1, 0, 0, 1, 0, 0, PADDING_BYTES);
+    private void produceBatches(int nodeIndex, Load load) {
+        ByteBuf batch = TestBatches.createBatch(1, 0, 0, 1, 0, 0, PADDING_BYTES);
         for (long count = load.takeDueCount(batchesPerShardAndNs, 1); count > 0; count--) {
             long sentNs = System.nanoTime();
             int sequence = load.nextSequence++;
             batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, sequence / 2);
             services.get(nodeIndex)
-                    .produce(1, INPUT_TOPIC, nodeIndex * 2 + sequence % 2, batch.retainedSlice(), result -> {
+                    .appendBatch(1, INPUT_TOPIC, nodeIndex * 2 + sequence % 2, batch.retainedSlice(), result -> {
                         load.acknowledgedCount++;
                         if (result.status() == Status.OK && sentNs > measureNs) {
                             produceLatenciesNs.add(System.nanoTime() - sentNs);
@@ -128,7 +128,7 @@ public final class LogBenchmark {
                     });
         }
         if (System.nanoTime() < endNs) {
-            environments.get(nodeIndex).loop().schedule(MS, () -> produce(nodeIndex, load));
+            environments.get(nodeIndex).loop().scheduleTask(MS, () -> produceBatches(nodeIndex, load));
         }
     }
 
@@ -152,7 +152,7 @@ public final class LogBenchmark {
         Connection connection = client.network().connect(leader, new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
-                if (LogResponse.CODEC.decode(frame) instanceof LogResponse.Appended appended) {
+                if (LogResponse.CODEC.decodeMessage(frame) instanceof LogResponse.Appended appended) {
                     load.acknowledgedCount++;
                     if (appended.requestId() > measureNs) {
                         appendLatenciesNs.add(System.nanoTime() - appended.requestId());
@@ -169,16 +169,16 @@ public final class LogBenchmark {
         });
         ByteBuf payload = Unpooled.directBuffer();
         for (int index = 0; index < BATCHES_PER_APPEND; index++) {
-            payload.writeBytes(TestBatches.create(-1, -1, -1, 1, 0, 0, PADDING_BYTES));
+            payload.writeBytes(TestBatches.createBatch(-1, -1, -1, 1, 0, 0, PADDING_BYTES));
         }
-        append(client, connection, topicId, payload, load);
+        appendBatch(client, connection, topicId, payload, load);
     }
 
     private long findEpoch(long timeNs) {
         return 1 + (timeNs - startNs) / (25 * MS);
     }
 
-    private void append(Environment client, Connection connection, int topicId, ByteBuf payload, Load load) {
+    private void appendBatch(Environment client, Connection connection, int topicId, ByteBuf payload, Load load) {
         int[] topicIds =
                 IntStream.generate(() -> topicId).limit(BATCHES_PER_APPEND).toArray();
         int[] partitions =
@@ -187,12 +187,12 @@ public final class LogBenchmark {
             long nowNs = System.nanoTime();
             LogRequest request = new LogRequest.Append(
                     nowNs, OUTPUT_SHARD, 1, findEpoch(nowNs), 0, load.nextSequence++, topicIds, partitions);
-            connection.send(LogRequest.CODEC
-                    .encode(client.network().getAllocator(), request, payload.readableBytes())
+            connection.sendFrame(LogRequest.CODEC
+                    .encodeMessage(client.network().getAllocator(), request, payload.readableBytes())
                     .writeBytes(payload.slice()));
         }
         if (System.nanoTime() < endNs) {
-            client.loop().schedule(MS, () -> append(client, connection, topicId, payload, load));
+            client.loop().scheduleTask(MS, () -> appendBatch(client, connection, topicId, payload, load));
         }
     }
 

@@ -54,7 +54,7 @@ class LogFaultSimulationTest {
         inputs.forEach(InputWorkload::stop);
         job.stop();
         cluster.awaitHealthy();
-        inputs.forEach(InputWorkload::verify);
-        job.verify();
+        inputs.forEach(InputWorkload::verifyLog);
+        job.verifyLog();
     }
 }

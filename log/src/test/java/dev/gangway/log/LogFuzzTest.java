@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 class LogFuzzTest {
     /** One to three random changes: flipped bytes, a cut, or appended bytes. */
-    private static byte[] mutate(byte[] original, Random random) {
+    private static byte[] mutateBytes(byte[] original, Random random) {
         byte[] bytes = original.clone();
         for (int count = random.nextInt(1, 4); count > 0 && bytes.length > 0; count--) {
             switch (random.nextInt(5)) {
@@ -46,14 +46,14 @@ class LogFuzzTest {
         ByteBuf segment = Unpooled.buffer();
         NavigableSet<Integer> boundaries = new TreeSet<>(List.of(0));
         for (int count = random.nextInt(1, 6); count > 0; count--) {
-            ByteBuf entry = Entries.allocate(UnpooledByteBufAllocator.DEFAULT, EntryType.JOIN, 0)
+            ByteBuf entry = Entries.allocateEntry(UnpooledByteBufAllocator.DEFAULT, EntryType.JOIN, 0)
                     .writeZero(random.nextInt(50));
-            Entries.seal(entry, 1_000 + segment.writerIndex(), 1, random.nextLong());
+            Entries.sealEntry(entry, 1_000 + segment.writerIndex(), 1, random.nextLong());
             boundaries.add(segment.writeBytes(entry).writerIndex());
             entry.release();
         }
         byte[] original = ByteBufUtil.getBytes(segment);
-        byte[] mutated = mutate(original, random);
+        byte[] mutated = mutateBytes(original, random);
         int firstChange = Arrays.mismatch(original, mutated);
 
         assertThat(Entries.measureValidPrefix(Unpooled.wrappedBuffer(mutated), 1_000))
@@ -67,7 +67,7 @@ class LogFuzzTest {
         cluster.produceBatches(0, 80);
         cluster.runForMs(200);
         SimulatedHost host = cluster.getHost("log1");
-        host.kill();
+        host.killProcess();
         cluster.readSegmentFiles("log1", 1).keySet().forEach(path -> {
             if (random.nextInt(4) == 0) {
                 host.getDisk()
@@ -75,10 +75,10 @@ class LogFuzzTest {
                                 path,
                                 random.nextInt(4) == 0
                                         ? new byte[0]
-                                        : mutate(host.getDisk().readFile(path), random));
+                                        : mutateBytes(host.getDisk().readFile(path), random));
             }
         });
-        host.restart();
+        host.restartProcess();
         cluster.runForMs(random.nextInt(40));
         cluster.getCoordinator().appointLeader(1, "log1");
         cluster.awaitHealthy();
@@ -94,17 +94,17 @@ class LogFuzzTest {
         ByteBufAllocator allocator = new UnpooledByteBufAllocator(false, true);
         List<ByteBuf> frames = List.of(
                 LogRequest.CODEC
-                        .encode(allocator, JobWorkload.createAppend(CHANGELOG_TOPIC, 1, 1, 0))
+                        .encodeMessage(allocator, JobWorkload.createAppend(CHANGELOG_TOPIC, 1, 1, 0))
                         .writeBytes(JobWorkload.createBatch(1, 1, 0)),
-                LogRequest.CODEC.encode(allocator, LogCluster.createFetch(0, 1, 0, 100)),
-                LogRequest.CODEC.encode(
+                LogRequest.CODEC.encodeMessage(allocator, LogCluster.createFetch(0, 1, 0, 100)),
+                LogRequest.CODEC.encodeMessage(
                         allocator, new LogRequest.FetchChangelog(1, 4, CHANGELOG_TOPIC, 0, 1, 0, 0, 100)),
-                LogRequest.CODEC.encode(
+                LogRequest.CODEC.encodeMessage(
                         allocator, new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0}, 5)),
-                PeerMessage.CODEC.encode(allocator, new PeerMessage.ReadEntries("cluster", 1, 0)));
+                PeerMessage.CODEC.encodeMessage(allocator, new PeerMessage.ReadEntries("cluster", 1, 0)));
         Random random = new Random(9);
         for (int index = 0; index < 4_000; index++) {
-            byte[] frame = mutate(ByteBufUtil.getBytes(frames.get(index % frames.size())), random);
+            byte[] frame = mutateBytes(ByteBufUtil.getBytes(frames.get(index % frames.size())), random);
             cluster.getWorker().sendFrame("log0", Unpooled.wrappedBuffer(frame));
             cluster.runForMs(1);
         }

@@ -75,12 +75,12 @@ class LogOnNettyRuntimeTest {
                 .withCacheBytes(64 << 10);
         LogNode node = new LogNode(
                 config, environment, runtimes.get(id).openDisk(directory.resolve(directoryName), environment.loop()));
-        CompletableFuture.runAsync(node::start, environment.loop()::execute).get();
-        services.put(id, action -> environment.loop().execute(() -> action.accept(node.getPartitionService())));
+        CompletableFuture.runAsync(node::start, environment.loop()::executeTask).get();
+        services.put(id, action -> environment.loop().executeTask(() -> action.accept(node.getPartitionService())));
     }
 
     private <T> T callCoordinator(Supplier<T> call) {
-        return CompletableFuture.supplyAsync(call, control.loop()::execute).join();
+        return CompletableFuture.supplyAsync(call, control.loop()::executeTask).join();
     }
 
     private void awaitHealthy() {
@@ -108,11 +108,11 @@ class LogOnNettyRuntimeTest {
         for (int value = from; value < to; value++) {
             int sequence = value;
             ProduceResult result = retryOnLeader(
-                    (service, callback) -> service.produce(
+                    (service, callback) -> service.appendBatch(
                             1,
                             FakeCoordinator.INPUT_TOPIC,
                             0,
-                            TestBatches.create(1, 0, sequence, 1, 0, sequence, 2_000),
+                            TestBatches.createBatch(1, 0, sequence, 1, 0, sequence, 2_000),
                             callback),
                     (ProduceResult candidate) -> candidate.status() == Status.OK);
             assertThat(result.baseOffset()).isEqualTo(value);
@@ -124,10 +124,11 @@ class LogOnNettyRuntimeTest {
         while (values.size() < BATCH_COUNT) {
             long offset = values.size();
             ReadResult result = retryOnLeader(
-                    (service, callback) -> service.read(FakeCoordinator.INPUT_TOPIC, 0, offset, 200_000, callback),
+                    (service, callback) ->
+                            service.readPartition(FakeCoordinator.INPUT_TOPIC, 0, offset, 200_000, callback),
                     (ReadResult candidate) -> candidate.status() == Status.OK);
             assertThat(result.batches().isReadable()).isTrue();
-            TestBatches.parse(result.batches()).forEach(batch -> values.add(batch.value()));
+            TestBatches.parseBatches(result.batches()).forEach(batch -> values.add(batch.value()));
             result.batches().release();
         }
         return values;

@@ -24,71 +24,73 @@ import org.junit.jupiter.api.Test;
 class ProducerTest {
     private final LogCluster cluster = new LogCluster(1);
 
-    private ProduceResult produce(int producerEpoch, int sequence, int recordCount) {
-        return cluster.produce(1, 0, TestBatches.create(5, producerEpoch, sequence, recordCount, 0, sequence, 0));
+    private ProduceResult produceBatch(int producerEpoch, int sequence, int recordCount) {
+        return cluster.produceBatch(
+                1, 0, TestBatches.createBatch(5, producerEpoch, sequence, recordCount, 0, sequence, 0));
     }
 
     @Test
     void answersRetryWithOriginalOffsetAfterFailoverAndRestart() {
         cluster.produceBatches(0, 3);
-        ProduceResult first = produce(0, 0, 2);
+        ProduceResult first = produceBatch(0, 0, 2);
         for (int sequence = 2; sequence < 6; sequence++) {
-            produce(0, sequence, 1);
+            produceBatch(0, sequence, 1);
         }
         cluster.produceBatches(0, 40);
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
 
-        assertThat(produce(0, 0, 2)).isEqualTo(first);
-        assertThat(produce(0, 6, 1).baseOffset()).isEqualTo(49);
-        assertThat(produce(0, 0, 2).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produceBatch(0, 0, 2)).isEqualTo(first);
+        assertThat(produceBatch(0, 6, 1).baseOffset()).isEqualTo(49);
+        assertThat(produceBatch(0, 0, 2).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
     }
 
     @Test
     void refusesGapsAndStaleEpochs() {
-        assertThat(produce(0, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(produce(0, 0, 1).status()).isEqualTo(Status.OK);
-        assertThat(produce(0, 2, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(produce(1, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(produce(1, 0, 1).baseOffset()).isEqualTo(1);
-        assertThat(produce(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
+        assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produceBatch(0, 0, 1).status()).isEqualTo(Status.OK);
+        assertThat(produceBatch(0, 2, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produceBatch(1, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produceBatch(1, 0, 1).baseOffset()).isEqualTo(1);
+        assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
     }
 
     @Test
     void acceptsNextBatchOfExpiredProducerAfterRestart() {
         cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.DISK_SHARE);
-        produce(0, 0, 3);
+        produceBatch(0, 0, 3);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).setClockOffset(Duration.ofDays(8)));
         cluster.runForMs(3_000);
-        cluster.produce(2, 0, TestBatches.create(6, 0, 0, 1, 0, 0, 0));
+        cluster.produceBatch(2, 0, TestBatches.createBatch(6, 0, 0, 1, 0, 0, 0));
         cluster.produceBatches(0, 40);
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
 
         // The table would refuse this sequence, so its acceptance also proves the eviction.
-        ProduceResult first = produce(0, 9, 1);
+        ProduceResult first = produceBatch(0, 9, 1);
         assertThat(first.baseOffset()).isEqualTo(44);
-        assertThat(produce(0, 9, 1)).isEqualTo(first);
-        assertThat(produce(0, 11, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(cluster.produce(3, 0, TestBatches.create(7, 0, 1, 1, 0, 0, 0))
+        assertThat(produceBatch(0, 9, 1)).isEqualTo(first);
+        assertThat(produceBatch(0, 11, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(cluster.produceBatch(3, 0, TestBatches.createBatch(7, 0, 1, 1, 0, 0, 0))
                         .status())
                 .isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
     }
 
     @Test
     void answersEachBatchOfOneRequestByItself() {
-        ProduceResult original = produce(0, 0, 1);
+        ProduceResult original = produceBatch(0, 0, 1);
         int[][] partitionsAndSequences = {{0, 0}, {1, 0}, {0, 1}, {1, 5}, {0, 2}, {0, 2}, {9, 0}};
         ProduceResult[] results = new ProduceResult[partitionsAndSequences.length];
         List<ProducedBatch> batches = IntStream.range(0, results.length)
                 .mapToObj(index -> new ProducedBatch(
                         partitionsAndSequences[index][0],
-                        TestBatches.create(5, 0, partitionsAndSequences[index][1], 1, 0, index, 0),
+                        TestBatches.createBatch(5, 0, partitionsAndSequences[index][1], 1, 0, index, 0),
                         result -> results[index] = result))
                 .toList();
-        cluster.callService(cluster.findLeader(INPUT_TOPIC, 0), service -> service.produce(1, INPUT_TOPIC, batches));
+        cluster.callService(
+                cluster.findLeader(INPUT_TOPIC, 0), service -> service.appendBatches(1, INPUT_TOPIC, batches));
         cluster.runForMs(100);
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
 
         assertThat(results[0]).isEqualTo(original);
@@ -101,16 +103,16 @@ class ProducerTest {
 
     @Test
     void wrapsSequenceNumbers() {
-        produce(0, 0, Integer.MAX_VALUE);
-        assertThat(produce(0, Integer.MAX_VALUE, 3).status()).isEqualTo(Status.OK);
-        assertThat(produce(0, 2, 1).baseOffset()).isEqualTo(Integer.MAX_VALUE + 3L);
+        produceBatch(0, 0, Integer.MAX_VALUE);
+        assertThat(produceBatch(0, Integer.MAX_VALUE, 3).status()).isEqualTo(Status.OK);
+        assertThat(produceBatch(0, 2, 1).baseOffset()).isEqualTo(Integer.MAX_VALUE + 3L);
         assertThat(cluster.readAll(INPUT_TOPIC, 0)).hasSize(3);
     }
 
     @Test
     void identifiesProducerWithoutIdByConnection() {
         for (long connectionId : new long[] {1, 2, 1}) {
-            cluster.produce(connectionId, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0));
+            cluster.produceBatch(connectionId, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0));
         }
         List<Long> ids = cluster.readAll(INPUT_TOPIC, 0).stream()
                 .map(TestBatches.Batch::producerId)
@@ -132,8 +134,8 @@ class ProducerTest {
 
     @Test
     void flagsBatchesUntilProducerReturnsToAnotherShardsNewLeader() {
-        cluster.produce(1, 3, TestBatches.create(5, 0, 0, 1, 0, 0, 0));
-        produce(0, 0, 1);
+        cluster.produceBatch(1, 3, TestBatches.createBatch(5, 0, 0, 1, 0, 0, 0));
+        produceBatch(0, 0, 1);
         String newLeader = cluster.getNodeIds().stream()
                 .filter(id -> !id.equals(cluster.findLeader(INPUT_TOPIC, 0))
                         && !id.equals(cluster.findLeader(INPUT_TOPIC, 3)))
@@ -141,11 +143,11 @@ class ProducerTest {
                 .orElseThrow();
         cluster.getCoordinator().appointLeader(FakeCoordinator.findInputShard(3), newLeader);
         cluster.runForMs(12_000);
-        produce(0, 1, 1);
-        cluster.produce(2, 0, TestBatches.create(6, 0, 0, 1, 0, 0, 0));
-        cluster.produce(1, 3, TestBatches.create(5, 0, 1, 1, 0, 0, 0));
+        produceBatch(0, 1, 1);
+        cluster.produceBatch(2, 0, TestBatches.createBatch(6, 0, 0, 1, 0, 0, 0));
+        cluster.produceBatch(1, 3, TestBatches.createBatch(5, 0, 1, 1, 0, 0, 0));
         cluster.runForMs(300);
-        produce(0, 2, 1);
+        produceBatch(0, 2, 1);
 
         assertThat(cluster.readAll(INPUT_TOPIC, 0))
                 .extracting(batch -> (batch.attributes() & RecordBatches.ABSENT_PRODUCER_FLAG) != 0)
@@ -162,7 +164,7 @@ class ProducerTest {
 
         LogRequest request = new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0, 1}, timeMs);
         LogResponse.Offsets offsets = (LogResponse.Offsets)
-                cluster.request(1, request, Unpooled.EMPTY_BUFFER).response();
+                cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
         assertThat(offsets.offsets()).containsExactly(50, 0);
         assertThat(offsets.endOffsets()).containsExactly(150, 0);
     }
@@ -170,10 +172,10 @@ class ProducerTest {
     @Test
     void refusesOutputTopicAndUnknownPartition() {
         for (int[] target : new int[][] {{OUTPUT_TOPIC, 0}, {INPUT_TOPIC, 4}, {99, 0}}) {
-            ProduceResult result = cluster.await(callback -> cluster.callService(
+            ProduceResult result = cluster.awaitResult(callback -> cluster.callService(
                     cluster.getLeader(OUTPUT_SHARD),
-                    service -> service.produce(
-                            1, target[0], target[1], TestBatches.create(-1, -1, -1, 1, 0, 0, 0), callback)));
+                    service -> service.appendBatch(
+                            1, target[0], target[1], TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0), callback)));
             assertThat(result.status()).isEqualTo(Status.UNKNOWN_PARTITION);
         }
     }

@@ -48,16 +48,16 @@ class RecoveryTest {
         cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log2"));
         cluster.produceBatches(0, 30);
         cluster.getHost("log0").cutPower();
-        cluster.getHost("log1").kill();
+        cluster.getHost("log1").killProcess();
         cluster.getHost("log1").getDisk().restoreSnapshot(oldDisk);
-        cluster.getHost("log1").restart();
+        cluster.getHost("log1").restartProcess();
         cluster.runForMs(1_200);
 
         assertThat(cluster.getOffsetRange(INPUT_TOPIC, 0).status()).isEqualTo(Status.NOT_LEADER);
         assertThat(coordinator.findReport(cluster.getLeader(1), 1).detail()).contains("waiting for log0");
 
         cluster.getSimulator().getNetwork().healAllLinks();
-        cluster.getHost("log0").restart();
+        cluster.getHost("log0").restartProcess();
         cluster.awaitHealthy();
         assertValues(35);
         assertIdenticalReplicas();
@@ -65,7 +65,7 @@ class RecoveryTest {
 
     @Test
     void acknowledgesOnlyAfterMajorityHasSynced() {
-        cluster.getHost("coordinator").pause();
+        cluster.getHost("coordinator").pauseProcess();
         cluster.getHost("log0").getDisk().setHung(true);
         cluster.produceBatches(0, 3);
 
@@ -73,8 +73,8 @@ class RecoveryTest {
         List<ProduceResult> results = new ArrayList<>();
         cluster.callService(
                 "log0",
-                service ->
-                        service.produce(1, INPUT_TOPIC, 0, TestBatches.create(-1, -1, -1, 1, 0, 3, 0), results::add));
+                service -> service.appendBatch(
+                        1, INPUT_TOPIC, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 3, 0), results::add));
         cluster.runForMs(1_000);
         assertThat(results).isEmpty();
         assertValues(3);
@@ -106,8 +106,8 @@ class RecoveryTest {
     void electsWithoutAbandonedReplicaAndRebuildsItElsewhere() {
         cluster.produceBatches(0, 60);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
-        cluster.getHost("log0").restart();
-        cluster.getHost("log1").restart();
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
         cluster.addNode();
         cluster.runForMs(3_000);
         assertThat(cluster.getOffsetRange(INPUT_TOPIC, 0).status()).isEqualTo(Status.NOT_LEADER);
@@ -119,7 +119,7 @@ class RecoveryTest {
         cluster.runForMs(1_000);
         assertValues(70);
 
-        cluster.getHost("log2").restart();
+        cluster.getHost("log2").restartProcess();
         cluster.awaitHealthy();
         assertIdenticalReplicas();
         assertThat(cluster.readSegmentFiles("log2", 1)).isEmpty();
@@ -128,13 +128,13 @@ class RecoveryTest {
     @Test
     void truncatesDeposedLeadersUncommittedEntries() {
         cluster.produceBatches(0, 5);
-        cluster.getSimulator().getNetwork().isolate(cluster.getHost("log0"));
+        cluster.getSimulator().getNetwork().isolateHost(cluster.getHost("log0"));
         List<ProduceResult> results = new ArrayList<>();
         for (int index = 0; index < 30; index++) {
             cluster.callService(
                     "log0",
-                    service -> service.produce(
-                            1, INPUT_TOPIC, 0, TestBatches.create(-1, -1, -1, 1, 0, -1, 900), results::add));
+                    service -> service.appendBatch(
+                            1, INPUT_TOPIC, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, -1, 900), results::add));
         }
         cluster.runForMs(1_000);
         cluster.produceBatches(0, 5);
@@ -179,10 +179,10 @@ class RecoveryTest {
     @Test
     void raisesFormatVersionOfOlderDirectoryBeforeAnyEntryIsWritten() {
         SimulatedHost host = cluster.getHost("log0");
-        host.kill();
+        host.killProcess();
         setFormatVersion(host, 1);
         Map<String, ByteBuffer> files = cluster.readSegmentFiles("log0", 1);
-        host.restart();
+        host.restartProcess();
         cluster.getSimulator()
                 .runUntil(() -> !cluster.readSegmentFiles("log0", 1).equals(files), LogCluster.TIMEOUT);
         assertThat(host.getDisk().readFile("node.meta")[8]).isEqualTo((byte) Envelope.FORMAT_VERSION);
@@ -192,13 +192,13 @@ class RecoveryTest {
     @Test
     void refusesUnknownFormatVersionBeforeAnyWrite() {
         SimulatedHost host = cluster.getHost("log0");
-        host.kill();
+        host.killProcess();
         setFormatVersion(host, 99);
         Map<String, ByteBuffer> files = cluster.readSegmentFiles("log0", 1);
         List<Throwable> errors = new ArrayList<>();
         host.setCrashListener(errors::add);
 
-        host.restart();
+        host.restartProcess();
         cluster.runForMs(1_000);
         assertThat(errors)
                 .singleElement()

@@ -36,7 +36,7 @@ class RetentionTest {
 
         cluster.runForMs(6_000);
         assertThat(getStartOffset(cluster)).isBetween(50L, 100L);
-        assertThat(cluster.read("log0", INPUT_TOPIC, 0, 0).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
+        assertThat(cluster.readPartition("log0", INPUT_TOPIC, 0, 0).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
 
         cluster.getCoordinator().setPins();
         cluster.runForMs(2_000);
@@ -71,7 +71,7 @@ class RetentionTest {
         assertThat(cluster.getHost("log0").getDisk().getUsedBytes()).isLessThan(sizeBytes + 1_000);
 
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
-        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restart());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
         cluster.awaitHealthy();
         cluster.produceBatches(0, 1);
         assertThat(cluster.readValues(INPUT_TOPIC, 0))
@@ -85,12 +85,12 @@ class RetentionTest {
         LogCluster cluster = new LogCluster(6);
         cluster.getCoordinator().setRetention(Duration.ofDays(1), 100_000);
         cluster.produceBatches(0, 20);
-        cluster.getHost("log2").kill();
+        cluster.getHost("log2").killProcess();
         cluster.produceBatches(0, 400);
         cluster.runForMs(3_000);
         assertThat(cluster.getCoordinator().findReport("log0", 1).sizeBytes()).isBetween(40_000L, 51_000L);
 
-        cluster.getHost("log2").restart();
+        cluster.getHost("log2").restartProcess();
         cluster.awaitHealthy();
         List<Long> values = cluster.readValues(INPUT_TOPIC, 0);
         cluster.getCoordinator().appointLeader(1, "log2");
@@ -106,7 +106,7 @@ class RetentionTest {
         LogCluster cluster = new LogCluster(7, 3, config -> config.withDiskLimitBytes(1 << 20));
         cluster.getCoordinator().setPins(createPin(0), FakeCoordinator.createChangelogPin(0));
         long batchCount = 0;
-        while (cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 2_000))
+        while (cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 2_000))
                         .status()
                 != Status.NO_SPACE) {
             assertThat(++batchCount).isLessThan(400);
@@ -116,7 +116,7 @@ class RetentionTest {
         JobWorkload job = new JobWorkload(cluster);
         cluster.runForMs(1_000);
         job.stop();
-        job.verify();
+        job.verifyLog();
         assertThat(job.getCommittedCount()).isGreaterThan(10);
         assertThat(getStartOffset(cluster)).isZero();
 
@@ -133,12 +133,12 @@ class RetentionTest {
             SimulatedDisk disk = cluster.getHost(nodeId).getDisk();
             disk.writeFile("ballast", new byte[1 << 20]);
             disk.setTotalBytes(disk.getUsedBytes() + 20_000);
-            cluster.getHost(nodeId).restart();
+            cluster.getHost(nodeId).restartProcess();
         }
         cluster.awaitHealthy();
         cluster.runForMs(2_000);
 
-        assertThat(cluster.produce(1, 0, TestBatches.create(-1, -1, -1, 1, 0, 0, 0))
+        assertThat(cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
                         .status())
                 .isEqualTo(Status.NO_SPACE);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
@@ -148,10 +148,10 @@ class RetentionTest {
     void oneEmptyReplicaWithFullDiskNeitherTrimsNorRefuses() {
         LogCluster cluster = new LogCluster(9);
         cluster.produceBatches(0, 100);
-        cluster.getHost("log2").kill();
-        cluster.getHost("log2").getDisk().wipe();
+        cluster.getHost("log2").killProcess();
+        cluster.getHost("log2").getDisk().eraseFiles();
         cluster.getHost("log2").getDisk().setFull(true);
-        cluster.getHost("log2").restart();
+        cluster.getHost("log2").restartProcess();
         cluster.runForMs(3_000);
 
         cluster.produceBatches(0, 1);

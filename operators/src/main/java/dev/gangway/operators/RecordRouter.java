@@ -6,5 +6,5 @@ public interface RecordRouter {
     int EXCEPTIONS_STAGE_ID = 255;
 
     /** Copies the record before it returns. */
-    void route(int stageId, int keyGroup, byte[] record, int offset, int length);
+    void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length);
 }

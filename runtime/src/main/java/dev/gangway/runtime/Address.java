@@ -3,7 +3,7 @@ package dev.gangway.runtime;
 /** A TCP endpoint. */
 public record Address(String host, int port) {
     /** Parses {@code HOST:PORT}. */
-    public static Address parse(String text) {
+    public static Address parseAddress(String text) {
         int separatorIndex = text.lastIndexOf(':');
         String portText = text.substring(separatorIndex + 1);
         if (separatorIndex <= 0 || !portText.matches("[0-9]{1,5}") || Integer.parseInt(portText) > 65535) {

@@ -8,9 +8,9 @@ public interface Connection {
      * Takes ownership of {@code frame} and sends its readable bytes. Frames sent during one event loop task share one
      * write. On a closed connection the frame is released and dropped.
      */
-    void send(ByteBuf frame);
+    void sendFrame(ByteBuf frame);
 
-    /** Bytes passed to {@link #send} that the operating system has not yet accepted. */
+    /** Bytes passed to {@link #sendFrame} that the operating system has not yet accepted. */
     long getPendingBytes();
 
     /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */

@@ -22,38 +22,38 @@ public interface Disk {
     ByteBuf readBlocking(String path, long position, int length) throws IOException;
 
     /** Reads exactly {@code length} bytes, or fails. */
-    void read(String path, long position, int length, ReadCallback callback);
+    void readFile(String path, long position, int length, ReadCallback callback);
 
     /** Reads the given ranges into one buffer, in order, or fails. */
     void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback);
 
     /** Takes ownership of {@code data}. Creates the file and its directories if needed. Not durable until synced. */
-    void write(String path, long position, ByteBuf data, Callback callback);
+    void writeFile(String path, long position, ByteBuf data, Callback callback);
 
     /** Makes the earlier writes to {@code path}, and its directory entry, durable. */
-    void sync(String path, Callback callback);
+    void syncFile(String path, Callback callback);
 
-    /** {@link #write} and {@link #sync} with one callback. */
+    /** {@link #writeFile} and {@link #syncFile} with one callback. */
     default void writeDurably(String path, long position, ByteBuf data, Callback callback) {
         AtomicReference<@Nullable IOException> writeError = new AtomicReference<>();
-        write(path, position, data, writeError::set);
-        sync(path, error -> callback.onComplete(writeError.get() == null ? error : writeError.get()));
+        writeFile(path, position, data, writeError::set);
+        syncFile(path, error -> callback.onComplete(writeError.get() == null ? error : writeError.get()));
     }
 
     /**
      * Durably renames a file, and creates the target's directories if needed. It is a mutation of the target's directory;
      * none of {@code source} may be pending.
      */
-    void move(String source, String target, Callback callback);
+    void moveFile(String source, String target, Callback callback);
 
     /** Durably shortens the file. */
-    void truncate(String path, long size, Callback callback);
+    void truncateFile(String path, long size, Callback callback);
 
     /** Atomically and durably replaces the whole file. Takes ownership of {@code data}. */
-    void replace(String path, ByteBuf data, Callback callback);
+    void replaceFile(String path, ByteBuf data, Callback callback);
 
     /** Durably deletes a file, or a directory with its content. A missing path is not an error. */
-    void delete(String path, Callback callback);
+    void deletePath(String path, Callback callback);
 
     /** A recent reading; does not block. */
     long getFreeBytes();

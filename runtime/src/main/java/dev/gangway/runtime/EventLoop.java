@@ -14,13 +14,13 @@ public interface EventLoop {
     long getCurrentTimeMs();
 
     /** Enqueues {@code task}. Tasks run in submission order. This is the only method that other threads may call. */
-    void execute(Runnable task);
+    void executeTask(Runnable task);
 
     /**
      * Runs {@code task} once after {@code delayNs}. With a delay of 0 the loop polls I/O first, so a long computation
      * yields by scheduling its next slice.
      */
-    Timer schedule(long delayNs, Runnable task);
+    Timer scheduleTask(long delayNs, Runnable task);
 
     RandomGenerator getRandom();
 

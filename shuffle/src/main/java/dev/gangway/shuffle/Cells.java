@@ -22,9 +22,10 @@ public final class Cells {
     }
 
     /** Chooses a mesh for a small group, and otherwise the cells with the fewest frames per relay. */
-    public static Cells choose(List<Address> addresses) {
+    public static Cells chooseCells(List<Address> addresses) {
         int memberCount = addresses.size();
-        return divide(addresses, memberCount <= MAX_MESH_MEMBERS ? 1 : (int) Math.ceil(Math.sqrt(memberCount)));
+        return divideIntoCells(
+                addresses, memberCount <= MAX_MESH_MEMBERS ? 1 : (int) Math.ceil(Math.sqrt(memberCount)));
     }
 
     /**
@@ -33,7 +34,7 @@ public final class Cells {
      *
      * @param addresses of each member, ordered by host
      */
-    public static Cells divide(List<Address> addresses, int maxCellSize) {
+    public static Cells divideIntoCells(List<Address> addresses, int maxCellSize) {
         if (maxCellSize < 1) {
             throw new IllegalArgumentException("maxCellSize=" + maxCellSize + " must be positive");
         }

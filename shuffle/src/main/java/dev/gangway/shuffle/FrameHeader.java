@@ -38,7 +38,7 @@ final class FrameHeader {
 
     private FrameHeader() {}
 
-    static ByteBuf write(ByteBuf frame, int type, long attempt, int sender, int round, int hop) {
+    static ByteBuf writeHeader(ByteBuf frame, int type, long attempt, int sender, int round, int hop) {
         return frame.writeByte(VERSION)
                 .writeByte(type)
                 .writeLong(attempt)

@@ -48,7 +48,7 @@ final class InboundHop {
         if (byteCount >= links.getCreditBytes() / 2) {
             consumedBytes[senderPosition] = 0;
             ByteBuf frame = links.startFrame(FrameHeader.CREDIT, round, hop, FrameHeader.BODY_OFFSET + Integer.BYTES);
-            links.send(senders[senderPosition], frame.writeInt(byteCount));
+            links.sendFrame(senders[senderPosition], frame.writeInt(byteCount));
         }
     }
 

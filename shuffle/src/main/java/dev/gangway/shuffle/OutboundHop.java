@@ -112,7 +112,7 @@ final class OutboundHop {
         if (channel.bufferedBytes >= FRAME_BYTES) {
             sealFrame(channel, FrameHeader.NO_BARRIER, 0);
         } else if (flushTimer == null) {
-            flushTimer = links.getLoop().schedule(FLUSH_INTERVAL_PER_PEER_NS * channels.length, this::flushRecords);
+            flushTimer = links.getLoop().scheduleTask(FLUSH_INTERVAL_PER_PEER_NS * channels.length, this::flushRecords);
         }
     }
 
@@ -154,7 +154,7 @@ final class OutboundHop {
             ByteBuf frame = channel.queuedFrames.remove();
             channel.creditBytes -= frame.readableBytes();
             queuedBytes -= frame.readableBytes();
-            links.send(channel.peer, frame);
+            links.sendFrame(channel.peer, frame);
         }
     }
 

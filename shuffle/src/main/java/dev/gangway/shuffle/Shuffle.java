@@ -18,7 +18,7 @@ public final class Shuffle {
     private final ShuffleLinks links;
     private final ShuffleRound[] rounds;
 
-    /** Callbacks run on the data loop, possibly inside {@link #send} or {@link #sendBarrier}, and must not call either. */
+    /** Callbacks run on the data loop, possibly inside {@link #sendRecord} or {@link #sendBarrier}, and must not call either. */
     public interface Receiver {
         /** {@code record} is valid only during the call. */
         void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length);
@@ -51,7 +51,8 @@ public final class Shuffle {
     }
 
     /** Copies the record and pushes it towards {@code destination}. Never refuses: callers poll {@link #isWritable}. */
-    public void send(int round, int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
+    public void sendRecord(
+            int round, int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
         rounds[round].sendRecord(destination, stageId, keyGroup, record, offset, length);
     }
 

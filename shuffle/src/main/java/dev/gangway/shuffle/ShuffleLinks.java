@@ -39,17 +39,17 @@ final class ShuffleLinks {
 
     ByteBuf startFrame(int type, int round, int hop, int capacity) {
         ByteBuf frame = transport.getEnvironment().network().getAllocator().buffer(capacity);
-        return FrameHeader.write(frame, type, config.attempt(), config.memberIndex(), round, hop);
+        return FrameHeader.writeHeader(frame, type, config.attempt(), config.memberIndex(), round, hop);
     }
 
-    void send(int peer, ByteBuf frame) {
+    void sendFrame(int peer, ByteBuf frame) {
 
         Connection connection = connections[peer];
         if (connection == null) {
             connection = transport.getOrConnect(config.addresses().get(peer));
             connections[peer] = connection;
         }
-        connection.send(frame);
+        connection.sendFrame(frame);
     }
 
     /** The member that this attempt sends to over {@code connection}, or -1. */

@@ -87,7 +87,7 @@ public final class ShuffleTransport {
                     .writeByte(FrameHeader.VERSION)
                     .writeByte(FrameHeader.HELLO);
             hello.writeCharSequence(address.toString(), StandardCharsets.UTF_8);
-            link.getConnection().send(hello);
+            link.getConnection().sendFrame(hello);
         }
         return link.getConnection();
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 final class CellsTest {
     @Test
     void keepsEachHostInOneCell() {
-        Cells cells = Cells.choose(createAddresses(150, 10));
+        Cells cells = Cells.chooseCells(createAddresses(150, 10));
 
         assertThat(cells.listRelays(0)).hasSize(15);
         assertThat(cells.listCellMembers(25))
@@ -19,13 +19,16 @@ final class CellsTest {
 
     @Test
     void splitsALargeHostEvenlyAndMergesSmallHosts() {
-        assertThat(Cells.divide(createAddresses(9, 9), 4).listRelays(0)).containsExactly(0, 3, 6);
-        assertThat(Cells.divide(createAddresses(10, 2), 5).listRelays(0)).containsExactly(0, 4, 8);
+        assertThat(Cells.divideIntoCells(createAddresses(9, 9), 4).listRelays(0))
+                .containsExactly(0, 3, 6);
+        assertThat(Cells.divideIntoCells(createAddresses(10, 2), 5).listRelays(0))
+                .containsExactly(0, 4, 8);
     }
 
     @Test
     void givesEachRoundItsOwnRelays() {
-        assertThat(Cells.divide(createAddresses(5, 1), 2).listRelays(1)).containsExactly(1, 3, 4);
+        assertThat(Cells.divideIntoCells(createAddresses(5, 1), 2).listRelays(1))
+                .containsExactly(1, 3, 4);
     }
 
     private static List<Address> createAddresses(int memberCount, int membersPerHost) {

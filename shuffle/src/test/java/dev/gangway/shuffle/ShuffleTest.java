@@ -37,7 +37,7 @@ final class ShuffleTest {
                     int destination = random.nextInt(memberCount);
                     byte[] record = new byte[1 + random.nextInt(i == 0 ? 100_000 : 100)];
                     record[record.length - 1] = (byte) epoch;
-                    sender.shuffle.send(0, destination, 255, 4095, record, 0, record.length);
+                    sender.shuffle.sendRecord(0, destination, 255, 4095, record, 0, record.length);
                     expectedCounts[destination][epoch]++;
                 }
                 sender.shuffle.sendBarrier(0, epoch, 100L * epoch + sender.index);
@@ -56,7 +56,7 @@ final class ShuffleTest {
     void pushesRecordsOverAllHopsWhileTheEpochIsOpen() {
         startMembers(4, 2);
 
-        members.get(1).shuffle.send(0, 3, 255, 4095, new byte[] {1}, 0, 1);
+        members.get(1).shuffle.sendRecord(0, 3, 255, 4095, new byte[] {1}, 0, 1);
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members.get(3).countsByEpoch[1]).isEqualTo(1);
@@ -67,21 +67,21 @@ final class ShuffleTest {
     @CsvSource({"1,0", "2,0", "2,1"})
     void boundsTheBytesBehindAPausedReceiverAndStillServesOtherChannels(int maxCellSize, int senderIndex) {
         startMembers(6, maxCellSize);
-        simulator.getHost("worker-3").pause();
+        simulator.getHost("worker-3").pauseProcess();
         Shuffle sender = members.get(senderIndex).shuffle;
         byte[] record = new byte[1000];
         int sentCount = 0;
         for (; sender.isWritable(0) && sentCount < 100_000; sentCount++) {
-            sender.send(0, 3, 255, 4095, record, 0, record.length);
+            sender.sendRecord(0, 3, 255, 4095, record, 0, record.length);
             simulator.runFor(Duration.ofMillis(1));
         }
-        members.get(0).shuffle.send(0, 5, 255, 4095, record, 0, record.length);
+        members.get(0).shuffle.sendRecord(0, 5, 255, 4095, record, 0, record.length);
         simulator.runFor(SETTLE_TIME);
 
         assertThat(sentCount * record.length).isLessThan(2 * MEMORY_BYTES);
         assertThat(members.get(5).countsByEpoch[0]).isEqualTo(1);
 
-        simulator.getHost("worker-3").resume();
+        simulator.getHost("worker-3").resumeProcess();
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members.get(3).countsByEpoch[0]).isEqualTo(sentCount);
@@ -96,7 +96,7 @@ final class ShuffleTest {
         simulator.runFor(SETTLE_TIME);
         assertThat(members.get(0).shuffle.listAwaitedMembers(1)).containsExactly(2);
 
-        simulator.getHost("worker-2").kill();
+        simulator.getHost("worker-2").killProcess();
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members.get(0).failedPeers).containsExactly(2);
@@ -132,11 +132,11 @@ final class ShuffleTest {
             });
             byte[] garbage = new byte[random.nextInt(64)];
             random.nextBytes(garbage);
-            connection.send(Unpooled.buffer()
+            connection.sendFrame(Unpooled.buffer()
                     .writeByte(FrameHeader.VERSION)
                     .writeByte(FrameHeader.HELLO)
                     .writeInt(i));
-            connection.send(FrameHeader.write(Unpooled.buffer(), FrameHeader.DATA, 1, 1, 0, 1)
+            connection.sendFrame(FrameHeader.writeHeader(Unpooled.buffer(), FrameHeader.DATA, 1, 1, 0, 1)
                     .writeBytes(garbage));
         }
         simulator.runFor(SETTLE_TIME);
@@ -159,7 +159,8 @@ final class ShuffleTest {
         for (int index = 0; index < memberCount; index++) {
             members.add(new Member(
                     transports.get(index),
-                    new ShuffleConfig(1, index, addresses, Cells.divide(addresses, maxCellSize), 1, 0, MEMORY_BYTES)));
+                    new ShuffleConfig(
+                            1, index, addresses, Cells.divideIntoCells(addresses, maxCellSize), 1, 0, MEMORY_BYTES)));
         }
         simulator.runFor(Duration.ofMillis(50));
     }

@@ -30,7 +30,7 @@ final class EventQueue {
         return eventCount;
     }
 
-    EventLoop.Timer schedule(long delayNs, Runnable action) {
+    EventLoop.Timer scheduleAction(long delayNs, Runnable action) {
         Event event = new Event(timeNs + Math.min(Math.max(delayNs, 0), MAX_DELAY_NS), nextSequenceNumber++, action);
         pendingEvents.add(event);
         return event;

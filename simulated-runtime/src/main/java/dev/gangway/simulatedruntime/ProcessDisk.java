@@ -25,7 +25,7 @@ final class ProcessDisk implements Disk {
     private final Map<String, ArrayDeque<Mutation>> mutationsByDirectory = new LinkedHashMap<>();
 
     private interface Effect {
-        void apply(SimulatedFileSystem fileSystem) throws IOException;
+        void applyTo(SimulatedFileSystem fileSystem) throws IOException;
     }
 
     private record Mutation(boolean durable, Effect effect, Callback callback) {}
@@ -50,11 +50,11 @@ final class ProcessDisk implements Disk {
     public ByteBuf readBlocking(String path, long position, int length) throws IOException {
         SimulatedFile file = device.getFileSystem().getFile(path);
         int start = (int) Math.min(position, file.getSize());
-        return Unpooled.wrappedBuffer(file.read(start, Math.min(length, file.getSize() - start)));
+        return Unpooled.wrappedBuffer(file.readBytes(start, Math.min(length, file.getSize() - start)));
     }
 
     @Override
-    public void read(String path, long position, int length, ReadCallback callback) {
+    public void readFile(String path, long position, int length, ReadCallback callback) {
         readRanges(path, new long[] {position}, new int[] {length}, callback);
     }
 
@@ -77,7 +77,7 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
-    public void write(String path, long position, ByteBuf data, Callback callback) {
+    public void writeFile(String path, long position, ByteBuf data, Callback callback) {
         byte[] bytes = consumeBuffer(data);
         submitMutation(path, false, callback, fileSystem -> {
             SimulatedFile file = fileSystem.getOrCreateFile(path);
@@ -87,31 +87,32 @@ final class ProcessDisk implements Disk {
                 long writtenBytes = Math.min(random.nextInt(bytes.length + 1), device.getFreeBytes());
                 fileSystem.changeFile(
                         file,
-                        changed -> changed.write(Math.toIntExact(position), Arrays.copyOf(bytes, (int) writtenBytes)));
+                        changed -> changed.writeBytes(
+                                Math.toIntExact(position), Arrays.copyOf(bytes, (int) writtenBytes)));
                 throw error;
             }
-            fileSystem.changeFile(file, changed -> changed.write(Math.toIntExact(position), bytes));
+            fileSystem.changeFile(file, changed -> changed.writeBytes(Math.toIntExact(position), bytes));
         });
     }
 
     @Override
-    public void sync(String path, Callback callback) {
+    public void syncFile(String path, Callback callback) {
         submitDurableMutation(
-                path, 0, callback, fileSystem -> fileSystem.getFile(path).sync());
+                path, 0, callback, fileSystem -> fileSystem.getFile(path).syncContent());
     }
 
     @Override
-    public void truncate(String path, long size, Callback callback) {
+    public void truncateFile(String path, long size, Callback callback) {
         submitDurableMutation(
                 path,
                 0,
                 callback,
-                fileSystem ->
-                        fileSystem.changeFile(fileSystem.getFile(path), file -> file.truncate(Math.toIntExact(size))));
+                fileSystem -> fileSystem.changeFile(
+                        fileSystem.getFile(path), file -> file.truncateContent(Math.toIntExact(size))));
     }
 
     @Override
-    public void replace(String path, ByteBuf data, Callback callback) {
+    public void replaceFile(String path, ByteBuf data, Callback callback) {
         byte[] bytes = consumeBuffer(data);
         submitDurableMutation(
                 path,
@@ -121,17 +122,17 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
-    public void move(String source, String target, Callback callback) {
+    public void moveFile(String source, String target, Callback callback) {
         submitDurableMutation(target, 0, callback, fileSystem -> {
             SimulatedFile file = fileSystem.getFile(source);
-            fileSystem.delete(source);
+            fileSystem.deletePath(source);
             fileSystem.putFile(target, file);
         });
     }
 
     @Override
-    public void delete(String path, Callback callback) {
-        submitDurableMutation(path, 0, callback, fileSystem -> fileSystem.delete(path));
+    public void deletePath(String path, Callback callback) {
+        submitDurableMutation(path, 0, callback, fileSystem -> fileSystem.deletePath(path));
     }
 
     @Override
@@ -157,7 +158,7 @@ final class ProcessDisk implements Disk {
     private void submitDurableMutation(String path, long additionalBytes, Callback callback, Effect effect) {
         submitMutation(path, true, callback, fileSystem -> {
             device.checkOperation(path, additionalBytes);
-            effect.apply(fileSystem);
+            effect.applyTo(fileSystem);
         });
     }
 
@@ -185,7 +186,7 @@ final class ProcessDisk implements Disk {
 
     private @Nullable IOException applyMutation(Mutation mutation) {
         try {
-            mutation.effect().apply(device.getFileSystem());
+            mutation.effect().applyTo(device.getFileSystem());
             return null;
         } catch (IOException error) {
             return error;
@@ -193,7 +194,7 @@ final class ProcessDisk implements Disk {
     }
 
     private void scheduleCompletion(long latencyNs, Runnable completion) {
-        process.schedule(latencyNs, () -> {
+        process.scheduleTask(latencyNs, () -> {
             if (device.isHung()) {
                 device.deferOperation(() -> scheduleCompletion(device.sampleLatencyNs(false), completion));
             } else {

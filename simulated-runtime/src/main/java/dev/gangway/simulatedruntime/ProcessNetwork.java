@@ -22,7 +22,7 @@ final class ProcessNetwork implements Network {
 
     @Override
     public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
-        network.bind(address, new SimulatedNetwork.Binding(this, acceptor));
+        network.bindAddress(address, new SimulatedNetwork.Binding(this, acceptor));
     }
 
     @Override
@@ -30,7 +30,7 @@ final class ProcessNetwork implements Network {
         SimulatedConnection connection = new SimulatedConnection(process, network);
         connection.setListener(listener);
         long deadlineNs = process.getNanoTime() + SimulatedNetwork.CONNECT_TIMEOUT.toNanos();
-        process.schedule(network.sampleDelayNs(), () -> attemptHandshake(connection, address, deadlineNs));
+        process.scheduleTask(network.sampleDelayNs(), () -> attemptHandshake(connection, address, deadlineNs));
         return connection;
     }
 
@@ -44,7 +44,7 @@ final class ProcessNetwork implements Network {
     }
 
     void abortConnections() {
-        network.getConnections(process).forEach(SimulatedConnection::abort);
+        network.getConnections(process).forEach(SimulatedConnection::abortConnection);
     }
 
     private void attemptHandshake(SimulatedConnection connection, Address address, long deadlineNs) {
@@ -58,20 +58,20 @@ final class ProcessNetwork implements Network {
                 && network.canReach(remoteHost, localHost);
         SimulatedNetwork.Binding binding = network.findLiveBinding(address);
         if (reachable && binding != null) {
-            binding.owner().accept(connection, binding.acceptor());
+            binding.owner().acceptConnection(connection, binding.acceptor());
         } else if (reachable || remoteHost == null || process.getNanoTime() >= deadlineNs) {
-            connection.fail();
+            connection.failConnection();
         } else {
-            process.schedule(
+            process.scheduleTask(
                     SimulatedNetwork.RETRANSMISSION_TIMEOUT_NS,
                     () -> attemptHandshake(connection, address, deadlineNs));
         }
     }
 
     /** As with a listen backlog, the handshake completes even if this process is paused. */
-    private void accept(SimulatedConnection client, Function<Connection, Connection.Listener> acceptor) {
+    private void acceptConnection(SimulatedConnection client, Function<Connection, Connection.Listener> acceptor) {
         SimulatedConnection server = new SimulatedConnection(process, network);
-        process.schedule(0, () -> server.setListener(acceptor.apply(server)));
+        process.scheduleTask(0, () -> server.setListener(acceptor.apply(server)));
         server.attachPeer(client);
         client.attachPeer(server);
     }

@@ -47,7 +47,7 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
-    public void send(ByteBuf frame) {
+    public void sendFrame(ByteBuf frame) {
         if (open && !failed && process.isRunning()) {
             enqueueSegment(ByteBufUtil.getBytes(frame));
         }
@@ -98,7 +98,7 @@ final class SimulatedConnection implements Connection {
         return process;
     }
 
-    boolean connects(SimulatedHost localHost, SimulatedHost remoteHost) {
+    boolean connectsHosts(SimulatedHost localHost, SimulatedHost remoteHost) {
         return peer != null
                 && process.getHost().equals(localHost)
                 && peer.process.getHost().equals(remoteHost);
@@ -110,11 +110,11 @@ final class SimulatedConnection implements Connection {
 
     void attachPeer(SimulatedConnection peer) {
         this.peer = peer;
-        retransmit();
+        retransmitFrames();
     }
 
     /** The process has ended. A random suffix of the frames in flight had not left it. */
-    void abort() {
+    void abortConnection() {
         int keptFrameCount = network.getRandom().nextInt(framesInFlight.size() + 1);
         while (framesInFlight.size() > keptFrameCount) {
             undeliveredBytes -= framesInFlight.removeLast().getByteCount();
@@ -123,16 +123,16 @@ final class SimulatedConnection implements Connection {
     }
 
     /** This end observes a reset. */
-    void fail() {
+    void failConnection() {
         failed = true;
         framesInFlight.clear();
         receivedFrames.clear();
-        process.schedule(network.sampleDelayNs(), this::closeAndNotify);
+        process.scheduleTask(network.sampleDelayNs(), this::closeAndNotify);
     }
 
-    void retransmit() {
+    void retransmitFrames() {
         transmissionPending = true;
-        events.schedule(network.sampleDelayNs(), this::transmitFrames);
+        events.scheduleAction(network.sampleDelayNs(), this::transmitFrames);
     }
 
     private void enqueueSegment(byte @Nullable [] payload) {
@@ -142,7 +142,7 @@ final class SimulatedConnection implements Connection {
         undeliveredBytes += segment.getByteCount();
         if (!transmissionPending && peer != null) {
             transmissionPending = true;
-            events.schedule(delayNs, this::transmitFrames);
+            events.scheduleAction(delayNs, this::transmitFrames);
         }
     }
 
@@ -157,7 +157,7 @@ final class SimulatedConnection implements Connection {
         }
         transmissionPending = !framesInFlight.isEmpty();
         if (transmissionPending) {
-            events.schedule(framesInFlight.element().arrivalTimeNs() - events.getTimeNs(), this::transmitFrames);
+            events.scheduleAction(framesInFlight.element().arrivalTimeNs() - events.getTimeNs(), this::transmitFrames);
         }
     }
 
@@ -177,7 +177,7 @@ final class SimulatedConnection implements Connection {
     private void scheduleRead() {
         if (!readPending && readEnabled && !receivedFrames.isEmpty()) {
             readPending = true;
-            process.schedule(0, this::readFrames);
+            process.scheduleTask(0, this::readFrames);
         }
     }
 

@@ -86,7 +86,7 @@ public final class SimulatedDisk {
     }
 
     /** Deletes everything. Stop the host's process first. */
-    public void wipe() {
+    public void eraseFiles() {
         fileSystem = new SimulatedFileSystem();
     }
 
@@ -107,7 +107,7 @@ public final class SimulatedDisk {
     /** The content that a process would read. */
     public byte[] readFile(String path) {
         SimulatedFile file = getFile(path);
-        return file.read(0, file.getSize());
+        return file.readBytes(0, file.getSize());
     }
 
     /** Durably creates or replaces a file, at once. */

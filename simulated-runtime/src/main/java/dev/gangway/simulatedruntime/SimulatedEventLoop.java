@@ -28,14 +28,14 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
-    public void execute(Runnable task) {
-        process.schedule(0, task);
+    public void executeTask(Runnable task) {
+        process.scheduleTask(0, task);
     }
 
     @Override
-    public Timer schedule(long delayNs, Runnable task) {
+    public Timer scheduleTask(long delayNs, Runnable task) {
         CancelableTask timer = new CancelableTask(task);
-        process.schedule(Math.max(delayNs, MIN_TIMER_DELAY_NS), timer);
+        process.scheduleTask(Math.max(delayNs, MIN_TIMER_DELAY_NS), timer);
         return timer;
     }
 

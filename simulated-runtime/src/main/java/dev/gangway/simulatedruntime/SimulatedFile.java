@@ -28,8 +28,8 @@ final class SimulatedFile {
 
     static SimulatedFile createDurable(byte[] data) {
         SimulatedFile file = new SimulatedFile();
-        file.write(0, data);
-        file.sync();
+        file.writeBytes(0, data);
+        file.syncContent();
         return file;
     }
 
@@ -37,25 +37,25 @@ final class SimulatedFile {
         return visibleContent.size;
     }
 
-    byte[] read(int position, int length) {
+    byte[] readBytes(int position, int length) {
         return Arrays.copyOfRange(visibleContent.bytes, position, position + length);
     }
 
-    void write(int position, byte[] data) {
-        visibleContent.write(position, data, 0, data.length);
+    void writeBytes(int position, byte[] data) {
+        visibleContent.writeBytes(position, data, 0, data.length);
         unsyncedWrites.add(new Write(position, data));
     }
 
-    void sync() {
+    void syncContent() {
         persistPrefix(Long.MAX_VALUE);
         unsyncedWrites.clear();
         entryDurable = true;
     }
 
     /** The new size is durable; unsynced writes below it remain unsynced. */
-    void truncate(int size) {
-        visibleContent.truncate(size);
-        durableContent.truncate(size);
+    void truncateContent(int size) {
+        visibleContent.truncateBytes(size);
+        durableContent.truncateBytes(size);
         unsyncedWrites.removeIf(write -> write.position() >= size);
         unsyncedWrites.replaceAll(write -> new Write(
                 write.position(), Arrays.copyOf(write.data(), Math.min(write.data().length, size - write.position()))));
@@ -83,7 +83,7 @@ final class SimulatedFile {
             }
             unsyncedWrites.clear();
             visibleContent = new Content();
-            visibleContent.write(0, durableContent.bytes, 0, durableContent.size);
+            visibleContent.writeBytes(0, durableContent.bytes, 0, durableContent.size);
         }
         entryDurable = true;
         return true;
@@ -93,7 +93,7 @@ final class SimulatedFile {
         long remainingBytes = byteCount;
         for (Write write : unsyncedWrites) {
             int length = (int) Math.min(write.data().length, remainingBytes);
-            durableContent.write(write.position(), write.data(), 0, length);
+            durableContent.writeBytes(write.position(), write.data(), 0, length);
             remainingBytes -= length;
         }
     }
@@ -104,7 +104,7 @@ final class SimulatedFile {
             int position = write.position() + offset;
             int length = Math.min(write.data().length - offset, SECTOR_BYTES - position % SECTOR_BYTES);
             if (random.nextBoolean()) {
-                durableContent.write(position, write.data(), offset, length);
+                durableContent.writeBytes(position, write.data(), offset, length);
             }
             offset += length;
         }
@@ -115,7 +115,7 @@ final class SimulatedFile {
         private byte[] bytes = new byte[0];
         private int size;
 
-        void write(int position, byte[] data, int offset, int length) {
+        void writeBytes(int position, byte[] data, int offset, int length) {
             if (length == 0) {
                 return;
             }
@@ -126,7 +126,7 @@ final class SimulatedFile {
             System.arraycopy(data, offset, bytes, position, length);
         }
 
-        void truncate(int newSize) {
+        void truncateBytes(int newSize) {
             if (newSize < size) {
                 Arrays.fill(bytes, newSize, size, (byte) 0);
                 size = newSize;

@@ -58,7 +58,7 @@ final class SimulatedFileSystem {
             throw new EOFException(
                     "path=" + path + " position=" + position + " length=" + length + " size=" + file.getSize());
         }
-        return file.read((int) position, length);
+        return file.readBytes((int) position, length);
     }
 
     void putFile(String path, SimulatedFile file) {
@@ -67,7 +67,7 @@ final class SimulatedFileSystem {
         usedBytes += file.getSize() - (replaced == null ? 0 : replaced.getSize());
     }
 
-    void delete(String path) {
+    void deletePath(String path) {
         String prefix = path + "/";
         files.keySet().removeIf(other -> other.equals(path) || other.startsWith(prefix));
         directories.removeIf(other -> other.equals(path) || other.startsWith(prefix));
@@ -98,7 +98,8 @@ final class SimulatedFileSystem {
     SimulatedFileSystem createCopy() {
         SimulatedFileSystem copy = new SimulatedFileSystem();
         copy.directories.addAll(directories);
-        files.forEach((path, file) -> copy.files.put(path, SimulatedFile.createDurable(file.read(0, file.getSize()))));
+        files.forEach(
+                (path, file) -> copy.files.put(path, SimulatedFile.createDurable(file.readBytes(0, file.getSize()))));
         copy.usedBytes = usedBytes;
         return copy;
     }

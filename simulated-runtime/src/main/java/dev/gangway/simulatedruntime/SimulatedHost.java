@@ -46,7 +46,7 @@ public final class SimulatedHost {
 
     /** Kills the running process, if any, powers the host on, and runs {@code program} before returning. */
     public SimulatedProcess start(Program program) {
-        kill();
+        killProcess();
         this.program = program;
         poweredOn = true;
         network.retransmitBlockedFrames();
@@ -62,7 +62,7 @@ public final class SimulatedHost {
     }
 
     /** Starts the most recent program again. */
-    public SimulatedProcess restart() {
+    public SimulatedProcess restartProcess() {
         if (program == null) {
             throw new IllegalStateException("host=" + name + " has never been started");
         }
@@ -70,9 +70,9 @@ public final class SimulatedHost {
     }
 
     /** SIGKILL: peers observe a close, and unsynced writes stay in the page cache. */
-    public void kill() {
+    public void killProcess() {
         if (process != null) {
-            process.terminate();
+            process.terminateProcess();
             process = null;
         }
     }
@@ -80,20 +80,20 @@ public final class SimulatedHost {
     /** Peers observe only silence until the host is started again. Unsynced writes are dropped, torn or kept. */
     public void cutPower() {
         poweredOn = false;
-        kill();
+        killProcess();
         disk.losePageCache();
     }
 
     /** SIGSTOP: connections stay open and the clocks continue. */
-    public void pause() {
+    public void pauseProcess() {
         if (process != null) {
-            process.pause();
+            process.pauseTasks();
         }
     }
 
-    public void resume() {
+    public void resumeProcess() {
         if (process != null) {
-            process.resume();
+            process.resumeTasks();
         }
     }
 
@@ -128,7 +128,7 @@ public final class SimulatedHost {
     }
 
     void handleCrash(Throwable error) {
-        kill();
+        killProcess();
         if (crashListener == null) {
             throw new SimulatedProcess.CrashException(name, error);
         }

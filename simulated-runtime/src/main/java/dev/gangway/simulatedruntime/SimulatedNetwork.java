@@ -80,7 +80,7 @@ public final class SimulatedNetwork {
     }
 
     /** Cuts every link between a host in {@code side} and an existing host outside it. */
-    public void partition(Collection<SimulatedHost> side) {
+    public void partitionHosts(Collection<SimulatedHost> side) {
         for (SimulatedHost outsideHost : hostsByName.values()) {
             if (!side.contains(outsideHost)) {
                 side.forEach(insideHost -> cutLink(insideHost, outsideHost));
@@ -88,8 +88,8 @@ public final class SimulatedNetwork {
         }
     }
 
-    public void isolate(SimulatedHost host) {
-        partition(List.of(host));
+    public void isolateHost(SimulatedHost host) {
+        partitionHosts(List.of(host));
     }
 
     /** Restores both directions. */
@@ -107,8 +107,8 @@ public final class SimulatedNetwork {
     /** Fails every connection between the two hosts. Undelivered frames are lost, and both ends observe a close. */
     public void resetConnections(SimulatedHost first, SimulatedHost second) {
         for (SimulatedConnection connection : List.copyOf(openConnections)) {
-            if (connection.connects(first, second) || connection.connects(second, first)) {
-                connection.fail();
+            if (connection.connectsHosts(first, second) || connection.connectsHosts(second, first)) {
+                connection.failConnection();
             }
         }
     }
@@ -118,7 +118,7 @@ public final class SimulatedNetwork {
         hostsByName.values().forEach(peer -> resetConnections(host, peer));
     }
 
-    void bind(Address address, Binding binding) {
+    void bindAddress(Address address, Binding binding) {
         if (findLiveBinding(address) != null) {
             throw new IllegalStateException("address=" + address + " is already in use");
         }
@@ -157,7 +157,7 @@ public final class SimulatedNetwork {
     void retransmitBlockedFrames() {
         List<SimulatedConnection> senders = new ArrayList<>(blockedSenders);
         blockedSenders.clear();
-        senders.forEach(SimulatedConnection::retransmit);
+        senders.forEach(SimulatedConnection::retransmitFrames);
     }
 
     void addConnection(SimulatedConnection connection) {

@@ -57,9 +57,9 @@ public final class SimulatedProcess {
     }
 
     /** Runs {@code task} after {@code delayNs}, later if the process is paused then, and never if it has ended. */
-    void schedule(long delayNs, Runnable task) {
+    void scheduleTask(long delayNs, Runnable task) {
         if (running) {
-            events.schedule(delayNs, () -> dispatchTask(task));
+            events.scheduleAction(delayNs, () -> dispatchTask(task));
         }
     }
 
@@ -71,16 +71,16 @@ public final class SimulatedProcess {
         }
     }
 
-    void pause() {
+    void pauseTasks() {
         paused = true;
     }
 
-    void resume() {
+    void resumeTasks() {
         paused = false;
-        events.schedule(0, this::runDeferredTask);
+        events.scheduleAction(0, this::runDeferredTask);
     }
 
-    void terminate() {
+    void terminateProcess() {
         running = false;
         deferredTasks.clear();
         network.abortConnections();
@@ -101,7 +101,7 @@ public final class SimulatedProcess {
     private void runDeferredTask() {
         if (!paused && !deferredTasks.isEmpty()) {
             runTask(deferredTasks.remove());
-            events.schedule(0, this::runDeferredTask);
+            events.scheduleAction(0, this::runDeferredTask);
         }
     }
 

@@ -93,8 +93,8 @@ public final class Simulator {
     }
 
     /** Runs {@code action} outside every host, for example to inject a fault or to check an invariant. */
-    public EventLoop.Timer schedule(Duration delay, Runnable action) {
-        return events.schedule(delay.toNanos(), action);
+    public EventLoop.Timer scheduleAction(Duration delay, Runnable action) {
+        return events.scheduleAction(delay.toNanos(), action);
     }
 
     /**

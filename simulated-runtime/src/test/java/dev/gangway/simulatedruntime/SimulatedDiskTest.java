@@ -26,18 +26,18 @@ class SimulatedDiskTest {
 
     @Test
     void mutationsRunInOrderAndReadsAreExact() throws IOException {
-        write(0, "abcdef");
-        disk.truncate(PATH, 2, this::recordResult);
-        write(2, "XY");
+        writeText(0, "abcdef");
+        disk.truncateFile(PATH, 2, this::recordResult);
+        writeText(2, "XY");
         assertThat(results).isEmpty();
         simulator.runFor(SECOND);
-        read(new long[] {3, 0}, new int[] {1, 2});
-        read(new long[] {3}, new int[] {2});
+        readRanges(new long[] {3, 0}, new int[] {1, 2});
+        readRanges(new long[] {3}, new int[] {2});
         assertThat(results.subList(0, 4)).containsExactly("ok", "ok", "ok", "Yab");
         assertThat(results.get(4)).contains("length=2 size=4");
         assertThat(disk.readBlocking(PATH, 1, 100).toString(UTF_8)).isEqualTo("bXY");
         assertThat(disk.listDirectory("")).containsExactly("shard");
-        disk.delete("shard", this::recordResult);
+        disk.deletePath("shard", this::recordResult);
         simulator.runFor(SECOND);
         assertThat(disk.listDirectory("")).isEmpty();
     }
@@ -46,11 +46,11 @@ class SimulatedDiskTest {
     void powerLossKeepsSyncedBytesAndDropsOrTearsTheRest() {
         Set<String> contents = new HashSet<>();
         for (int iteration = 0; iteration < 200; iteration++) {
-            device.wipe();
-            disk = host.restart().getDisk();
-            write(0, "synced");
-            disk.sync(PATH, this::recordResult);
-            write(6, "ab");
+            device.eraseFiles();
+            disk = host.restartProcess().getDisk();
+            writeText(0, "synced");
+            disk.syncFile(PATH, this::recordResult);
+            writeText(6, "ab");
             simulator.runFor(SECOND);
             host.cutPower();
             contents.add(readContent());
@@ -60,9 +60,9 @@ class SimulatedDiskTest {
 
     @Test
     void killKeepsUnsyncedWrites() {
-        write(0, "cached");
+        writeText(0, "cached");
         simulator.runFor(SECOND);
-        host.kill();
+        host.killProcess();
         assertThat(readContent()).isEqualTo("cached");
     }
 
@@ -71,7 +71,9 @@ class SimulatedDiskTest {
         Set<String> contents = new HashSet<>();
         for (int iteration = 0; iteration < 50; iteration++) {
             device.writeFile(PATH, "old".getBytes(UTF_8));
-            host.restart().getDisk().replace(PATH, Unpooled.copiedBuffer("newer", UTF_8), this::recordResult);
+            host.restartProcess()
+                    .getDisk()
+                    .replaceFile(PATH, Unpooled.copiedBuffer("newer", UTF_8), this::recordResult);
             host.cutPower();
             contents.add(readContent());
         }
@@ -84,16 +86,16 @@ class SimulatedDiskTest {
     void hungFullAndFailingDisksRecoverWhenTheFaultEnds() {
         device.setHung(true);
         device.setFull(true);
-        write(0, "a");
+        writeText(0, "a");
         simulator.runFor(SECOND);
         assertThat(results).isEmpty();
         device.setHung(false);
         simulator.runFor(SECOND);
         device.setFailureProbability(1);
-        disk.sync(PATH, this::recordResult);
+        disk.syncFile(PATH, this::recordResult);
         simulator.runFor(SECOND);
         device.clearFaults();
-        write(0, "a");
+        writeText(0, "a");
         simulator.runFor(SECOND);
         assertThat(results).containsExactly(PATH + ": No space left on device", PATH + ": Input/output error", "ok");
     }
@@ -109,11 +111,11 @@ class SimulatedDiskTest {
         assertThat(readContent()).isEqualTo("old");
     }
 
-    private void write(long position, String text) {
-        disk.write(PATH, position, Unpooled.copiedBuffer(text, UTF_8), this::recordResult);
+    private void writeText(long position, String text) {
+        disk.writeFile(PATH, position, Unpooled.copiedBuffer(text, UTF_8), this::recordResult);
     }
 
-    private void read(long[] positions, int[] lengths) {
+    private void readRanges(long[] positions, int[] lengths) {
         disk.readRanges(PATH, positions, lengths, new Disk.ReadCallback() {
             @Override
             public void onData(ByteBuf data) {

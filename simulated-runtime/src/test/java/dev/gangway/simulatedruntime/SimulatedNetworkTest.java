@@ -37,8 +37,8 @@ class SimulatedNetworkTest {
     void oneWayCutDelaysOneDirection() {
         Fixture fixture = new Fixture(1);
         fixture.network.cutOneWay(fixture.client, fixture.server);
-        fixture.clientEnd.send(1);
-        fixture.serverEnd.send(2);
+        fixture.clientEnd.sendValue(1);
+        fixture.serverEnd.sendValue(2);
         fixture.simulator.runFor(SECOND);
         assertThat(fixture.serverEnd.values).isEmpty();
         assertThat(fixture.clientEnd.values).containsExactly(2);
@@ -50,9 +50,9 @@ class SimulatedNetworkTest {
     @Example
     void closeDeliversEarlierFramesAndNotifiesOnlyThePeer() {
         Fixture fixture = new Fixture(1);
-        fixture.clientEnd.send(1);
+        fixture.clientEnd.sendValue(1);
         fixture.clientEnd.connection.close();
-        fixture.serverEnd.send(2);
+        fixture.serverEnd.sendValue(2);
         fixture.simulator.runFor(SECOND);
         assertThat(fixture.serverEnd.values).containsExactly(1);
         assertThat(fixture.serverEnd.closeCount).isEqualTo(1);
@@ -63,8 +63,8 @@ class SimulatedNetworkTest {
     @Example
     void killClosesConnectionsAndRefusesNewOnes() {
         Fixture fixture = new Fixture(1);
-        fixture.server.kill();
-        End refusedEnd = fixture.connect();
+        fixture.server.killProcess();
+        End refusedEnd = fixture.connectClient();
         fixture.simulator.runFor(Duration.ofMillis(5));
         assertThat(fixture.clientEnd.closeCount).isEqualTo(1);
         assertThat(refusedEnd.closeCount).isEqualTo(1);
@@ -74,14 +74,14 @@ class SimulatedNetworkTest {
     void powerLossIsSilentUntilAFrameReachesTheRestartedHost() {
         Fixture fixture = new Fixture(1);
         fixture.server.cutPower();
-        fixture.clientEnd.send(1);
-        End timedOutEnd = fixture.connect();
+        fixture.clientEnd.sendValue(1);
+        End timedOutEnd = fixture.connectClient();
         fixture.simulator.runFor(SECOND);
         assertThat(timedOutEnd.closeCount).isZero();
         fixture.simulator.runFor(SimulatedNetwork.CONNECT_TIMEOUT);
         assertThat(timedOutEnd.closeCount).isEqualTo(1);
         assertThat(fixture.clientEnd.closeCount).isZero();
-        fixture.server.restart();
+        fixture.server.restartProcess();
         fixture.simulator.runFor(SECOND);
         assertThat(fixture.clientEnd.closeCount).isEqualTo(1);
         assertThat(fixture.serverEnd.values).isEmpty();
@@ -92,9 +92,9 @@ class SimulatedNetworkTest {
         Fixture reset = new Fixture(1);
         reset.network.resetConnections(reset.server);
         Fixture malformed = new Fixture(1);
-        malformed.clientEnd.send(MALFORMED_VALUE);
+        malformed.clientEnd.sendValue(MALFORMED_VALUE);
         for (Fixture fixture : List.of(reset, malformed)) {
-            fixture.clientEnd.send(1);
+            fixture.clientEnd.sendValue(1);
             fixture.simulator.runFor(SECOND);
             assertThat(fixture.serverEnd.values).isEmpty();
             assertThat(fixture.serverEnd.closeCount).isEqualTo(1);
@@ -107,7 +107,7 @@ class SimulatedNetworkTest {
         Fixture fixture = new Fixture(1);
         fixture.network.setSocketBufferBytes(16);
         fixture.serverEnd.connection.setReadEnabled(false);
-        IntStream.range(0, 5).forEach(fixture.clientEnd::send);
+        IntStream.range(0, 5).forEach(fixture.clientEnd::sendValue);
         fixture.simulator.runFor(SECOND);
         assertThat(fixture.clientEnd.connection.getPendingBytes()).isEqualTo(5 * 8 - 16);
         fixture.serverEnd.connection.setReadEnabled(true);
@@ -119,11 +119,11 @@ class SimulatedNetworkTest {
     @Example
     void pausedServerAcceptsAfterResuming() {
         Fixture fixture = new Fixture(1);
-        fixture.server.pause();
-        fixture.connect().send(1);
+        fixture.server.pauseProcess();
+        fixture.connectClient().sendValue(1);
         fixture.simulator.runFor(SECOND.multipliedBy(10));
         assertThat(fixture.serverEnd.values).isEmpty();
-        fixture.server.resume();
+        fixture.server.resumeProcess();
         fixture.simulator.runFor(SECOND);
         assertThat(fixture.serverEnd.values).containsExactly(1);
     }
@@ -132,9 +132,9 @@ class SimulatedNetworkTest {
         Fixture fixture = new Fixture(seed);
         fixture.network.setLossProbability(0.05);
         for (int value = 0; value < 200; value++) {
-            fixture.clientEnd.send(value);
+            fixture.clientEnd.sendValue(value);
             switch (fixture.simulator.getRandom().nextInt(10)) {
-                case 0 -> fixture.network.isolate(fixture.server);
+                case 0 -> fixture.network.isolateHost(fixture.server);
                 case 1 -> fixture.network.healAllLinks();
                 default -> fixture.simulator.runFor(Duration.ofNanos(200_000));
             }
@@ -163,11 +163,11 @@ class SimulatedNetworkTest {
                 return serverEnd;
             }));
             clientProcess = client.start();
-            clientEnd = connect();
+            clientEnd = connectClient();
             simulator.runFor(SECOND);
         }
 
-        End connect() {
+        End connectClient() {
             End end = new End();
             end.connection = clientProcess.createEnvironment().network().connect(ADDRESS, end);
             return end;
@@ -179,8 +179,8 @@ class SimulatedNetworkTest {
         Connection connection;
         int closeCount;
 
-        void send(int value) {
-            connection.send(Unpooled.copyInt(value));
+        void sendValue(int value) {
+            connection.sendFrame(Unpooled.copyInt(value));
         }
 
         @Override

@@ -19,36 +19,36 @@ class SimulatorTest {
 
     @Test
     void runsTasksInSubmissionOrderAndTimersInDeadlineOrder() {
-        loop.schedule(2_000_000, () -> events.add("late timer"));
-        loop.schedule(0, () -> events.add("early timer"));
-        loop.schedule(1_000_000, () -> events.add("canceled timer")).cancel();
-        loop.schedule(Long.MAX_VALUE, () -> events.add("distant timer"));
-        loop.execute(() -> events.add("first task"));
-        loop.execute(() -> events.add("second task"));
+        loop.scheduleTask(2_000_000, () -> events.add("late timer"));
+        loop.scheduleTask(0, () -> events.add("early timer"));
+        loop.scheduleTask(1_000_000, () -> events.add("canceled timer")).cancel();
+        loop.scheduleTask(Long.MAX_VALUE, () -> events.add("distant timer"));
+        loop.executeTask(() -> events.add("first task"));
+        loop.executeTask(() -> events.add("second task"));
         simulator.runFor(SECOND);
         assertThat(events).containsExactly("first task", "second task", "early timer", "late timer");
     }
 
     @Test
     void pauseDefersTasksAndKeepsTheirOrder() {
-        host.pause();
-        loop.execute(() -> events.add("during pause"));
-        EventLoop.Timer timer = loop.schedule(1, () -> events.add("canceled after its due time"));
+        host.pauseProcess();
+        loop.executeTask(() -> events.add("during pause"));
+        EventLoop.Timer timer = loop.scheduleTask(1, () -> events.add("canceled after its due time"));
         simulator.runFor(SECOND);
         assertThat(events).isEmpty();
         timer.cancel();
-        loop.execute(() -> events.add("before resume"));
-        host.resume();
-        loop.execute(() -> events.add("after resume"));
+        loop.executeTask(() -> events.add("before resume"));
+        host.resumeProcess();
+        loop.executeTask(() -> events.add("after resume"));
         simulator.runFor(SECOND);
         assertThat(events).containsExactly("during pause", "before resume", "after resume");
     }
 
     @Test
     void restartDiscardsTheTasksOfTheEarlierProcess() {
-        loop.execute(() -> events.add("stale task"));
+        loop.executeTask(() -> events.add("stale task"));
         host.start(process -> events.add("main"));
-        host.restart();
+        host.restartProcess();
         simulator.runFor(SECOND);
         assertThat(events).containsExactly("main", "main");
     }
@@ -64,7 +64,7 @@ class SimulatorTest {
 
     @Test
     void escapedExceptionFailsTheSimulationWithItsSeed() {
-        loop.execute(SimulatorTest::violateInvariant);
+        loop.executeTask(SimulatorTest::violateInvariant);
         assertThatThrownBy(() -> simulator.runFor(SECOND))
                 .isInstanceOf(SimulationFailure.class)
                 .hasMessageContainingAll("seed=7", "host=host", "invariant");
@@ -73,7 +73,7 @@ class SimulatorTest {
     @Test
     void crashListenerReplacesTheFailure() {
         host.setCrashListener(error -> events.add(error.getMessage()));
-        loop.execute(SimulatorTest::violateInvariant);
+        loop.executeTask(SimulatorTest::violateInvariant);
         simulator.runFor(SECOND);
         assertThat(events).containsExactly("invariant");
         assertThat(host.isRunning()).isFalse();
@@ -81,7 +81,7 @@ class SimulatorTest {
 
     @Test
     void runUntilStopsAtTheConditionOrFailsAtTheTimeout() {
-        simulator.schedule(Duration.ofMillis(3), () -> events.add("event"));
+        simulator.scheduleAction(Duration.ofMillis(3), () -> events.add("event"));
         simulator.runUntil(() -> !events.isEmpty(), SECOND);
         assertThat(simulator.getElapsedNs()).isEqualTo(3_000_000);
         assertThatThrownBy(() -> simulator.runUntil(() -> false, SECOND)).hasMessageContaining("timeout=PT1S");

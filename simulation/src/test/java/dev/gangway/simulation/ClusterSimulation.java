@@ -158,7 +158,7 @@ final class ClusterSimulation {
 
     private int injectFaults() {
         for (JobSpec job : scenario.jobs().subList(1, scenario.jobs().size())) {
-            simulator.schedule(
+            simulator.scheduleAction(
                     Duration.ofMillis(simulator.getRandom().nextLong(scenario.faultPeriodMs())),
                     () -> operator.submitJob(job));
         }
@@ -174,7 +174,7 @@ final class ClusterSimulation {
 
     private void awaitRecovery() {
         long faultEndMs = simulator.getCurrentTimeMs();
-        simulator.schedule(SLOW_KEY_GROUP_PERIOD, cluster::removeSlowKeyGroup);
+        simulator.scheduleAction(SLOW_KEY_GROUP_PERIOD, cluster::removeSlowKeyGroup);
         awaitReplication();
         awaitStatus(
                 "every job runs",

@@ -50,7 +50,7 @@ class JobEndTest {
         var batch = Unpooled.wrappedBuffer(
                 MemoryRecords.withRecords(Compression.NONE, records).buffer());
         for (int index = 0; index < 2; index++) {
-            log.loop().execute(() -> log.service().produce(1, topicId, 0, batch.copy(), result -> {}));
+            log.loop().executeTask(() -> log.service().appendBatch(1, topicId, 0, batch.copy(), result -> {}));
         }
         simulator.runFor(Duration.ofSeconds(1));
 

@@ -97,12 +97,12 @@ class RecoveryStallTest {
         List<SimulatedHost> killed = listWorkers(0);
         for (int index = 0; index < killed.size(); index++) {
             // The sockets of killed processes close one after another.
-            killed.get(index).pause();
-            simulator.schedule(Duration.ofMillis(30L * (index + 1)), killed.get(index)::kill);
+            killed.get(index).pauseProcess();
+            simulator.scheduleAction(Duration.ofMillis(30L * (index + 1)), killed.get(index)::killProcess);
         }
         assertOneRestart("a killed host", 500);
 
-        simulator.getNetwork().partition(listWorkers(1));
+        simulator.getNetwork().partitionHosts(listWorkers(1));
         assertOneRestart("a partitioned host", 1_000);
 
         listWorkers(2)
@@ -114,7 +114,7 @@ class RecoveryStallTest {
 
     @Test
     void pausedDrainedAndSlowWorkersEachCauseOneShortRestart() {
-        listWorkers(0).get(0).pause();
+        listWorkers(0).get(0).pauseProcess();
         assertOneRestart("a paused worker", 1_000);
 
         String drainedId = listWorkers(1).get(0).getName();
@@ -126,8 +126,8 @@ class RecoveryStallTest {
 
         SimulatedHost slow = listWorkers(2).get(2);
         for (int cycle = 0; cycle < 20; cycle++) {
-            simulator.schedule(Duration.ofMillis(280L * cycle), slow::pause);
-            simulator.schedule(Duration.ofMillis(280L * cycle + 250), slow::resume);
+            simulator.scheduleAction(Duration.ofMillis(280L * cycle), slow::pauseProcess);
+            simulator.scheduleAction(Duration.ofMillis(280L * cycle + 250), slow::resumeProcess);
         }
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }

@@ -47,8 +47,8 @@ final class DataLoop {
     }
 
     /** May be called from any thread. */
-    void execute(Consumer<DataLoop> task) {
-        services.loop().execute(() -> task.accept(this));
+    void executeTask(Consumer<DataLoop> task) {
+        services.loop().executeTask(() -> task.accept(this));
     }
 
     void start() {
@@ -62,7 +62,7 @@ final class DataLoop {
 
     void prepareAttempt(Deployment deployment) {
         if (warmUpRun != null) {
-            warmUpRun.finish();
+            warmUpRun.finishRun();
         }
         hasRunTasks = true;
         List<Deployment.Member> members = deployment.members();
@@ -97,7 +97,7 @@ final class DataLoop {
         }
     }
 
-    void preload(CoordinatorMessage.Preload preload, Runnable caughtUpListener) {
+    void startPreload(CoordinatorMessage.Preload preload, Runnable caughtUpListener) {
         List<KeyGroupId> ids = preload.keyGroups().stream()
                 .filter(keyGroup -> keyGroup.loopIndex() == loopIndex)
                 .map(keyGroup -> new KeyGroupId(keyGroup.stageId(), keyGroup.keyGroup()))
@@ -106,7 +106,7 @@ final class DataLoop {
         if (!ids.isEmpty()) {
             warmUp(preload.deployment());
         }
-        getOrCreateHost(preload.deployment().jobId()).preload(preload.deployment(), ids, hasMembers, () -> {
+        getOrCreateHost(preload.deployment().jobId()).startPreload(preload.deployment(), ids, hasMembers, () -> {
             if (warmUpRun == null) {
                 caughtUpListener.run();
             } else {
@@ -147,11 +147,11 @@ final class DataLoop {
     private void scheduleMemoryCheck() {
         if (!memoryCheckScheduled) {
             memoryCheckScheduled = true;
-            services.loop().execute(this::enforceMemoryLimit);
+            services.loop().executeTask(this::enforceMemoryLimit);
         }
     }
 
-    /** Gives up copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
+    /** Drops copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
         for (JobHost host : hostsByJobId.values()) {

@@ -49,7 +49,7 @@ final class JobHost {
     }
 
     /** Replaces the preload. {@code completionListener} runs when the copies of {@code ids} are up to date. */
-    void preload(Deployment deployment, List<KeyGroupId> ids, boolean sharesLoop, Runnable completionListener) {
+    void startPreload(Deployment deployment, List<KeyGroupId> ids, boolean sharesLoop, Runnable completionListener) {
         closePreload();
         preloadedIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
         Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);
@@ -79,7 +79,7 @@ final class JobHost {
     /** Frees the replicas that no running attempt owns. */
     void dropCopies() {
         if (preload != null) {
-            preload.abandon();
+            preload.abandonPreload();
         }
         closePreload();
         state.retainCopies(Set.of());

@@ -68,7 +68,7 @@ final class Preload implements CopyFollower.Policy {
     }
 
     /** Lets the move proceed without the copies. */
-    void abandon() {
+    void abandonPreload() {
         close();
         if (passCount < REQUIRED_PASS_COUNT) {
             passCount = REQUIRED_PASS_COUNT;

@@ -36,9 +36,9 @@ final class ProgressProbe {
         }
         requested = true;
         requestTimeNs = controlLoop.getNanoTime();
-        dataLoop.execute(self -> {
+        dataLoop.executeTask(self -> {
             List<NodeMessage.MemberProgress> answer = self.checkMembers(withMetrics);
-            controlLoop.execute(() -> {
+            controlLoop.executeTask(() -> {
                 progress = answer;
                 requested = false;
             });

@@ -46,7 +46,7 @@ final class WarmUpRun {
         List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, 0, Set.of());
         replicas.forEach(replica -> replica.markApplied(deployment.base().watermark()));
         member = new GroupMember(services, deployment, 0, replicas, this::handleReport);
-        timeoutTimer = services.loop().schedule(TIMEOUT_NS, this::finish);
+        timeoutTimer = services.loop().scheduleTask(TIMEOUT_NS, this::finishRun);
         member.start();
         member.closeEpoch(baseEpoch + 1, baseEpoch);
     }
@@ -55,7 +55,7 @@ final class WarmUpRun {
         completionListeners.add(listener);
     }
 
-    void finish() {
+    void finishRun() {
         if (!finished) {
             finished = true;
             timeoutTimer.cancel();
@@ -67,13 +67,13 @@ final class WarmUpRun {
     }
 
     private void handleReport(NodeMessage.AttemptReport report) {
-        services.loop().schedule(EPOCH_INTERVAL_NS, () -> {
+        services.loop().scheduleTask(EPOCH_INTERVAL_NS, () -> {
             if (report instanceof NodeMessage.EpochPrepared prepared && needsMoreEpochs(prepared.epoch())) {
                 // After a commit, a lagging key group would read its input back from a changelog that this run lacks.
                 long committedEpoch = prepared.emitPositions().isEmpty() ? prepared.epoch() : baseEpoch;
                 member.closeEpoch(prepared.epoch() + 1, committedEpoch);
             } else {
-                finish();
+                finishRun();
             }
         });
     }

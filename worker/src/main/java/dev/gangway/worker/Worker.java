@@ -47,7 +47,7 @@ public final class Worker implements CoordinatorSession.Listener {
         incarnation = loop.getRandom().nextLong();
         for (Environment environment : dataEnvironments) {
             DataLoop dataLoop = new DataLoop(
-                    config, dataLoops.size(), environment, report -> loop.execute(() -> sendReport(report)));
+                    config, dataLoops.size(), environment, report -> loop.executeTask(() -> sendReport(report)));
             dataLoops.add(dataLoop);
             probes.add(new ProgressProbe(loop, dataLoop));
         }
@@ -56,7 +56,7 @@ public final class Worker implements CoordinatorSession.Listener {
 
     /** Registers only when every data loop listens. */
     public void start() {
-        loop.execute(() -> runOnDataLoops(
+        loop.executeTask(() -> runOnDataLoops(
                 (dataLoop, completion) -> {
                     dataLoop.start();
                     completion.run();
@@ -71,7 +71,7 @@ public final class Worker implements CoordinatorSession.Listener {
     public void onConnect() {
         List<Long> attempts =
                 attemptsByJobId.values().stream().map(HeldAttempt::getAttempt).toList();
-        session.send(new NodeMessage.RegisterWorker(
+        session.sendMessage(new NodeMessage.RegisterWorker(
                 config.nodeId(),
                 incarnation,
                 config.host(),
@@ -80,7 +80,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 config.memoryLimitBytes(),
                 topologyVersion,
                 attempts));
-        attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::send));
+        attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::sendMessage));
     }
 
     @Override
@@ -89,11 +89,11 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(close.attempt()).ifPresent(held -> {
                 held.settleEpochs(close.committedEpoch());
                 long jobId = held.getJobId();
-                dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.closeEpoch(jobId, close)));
+                dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.closeEpoch(jobId, close)));
             });
         } else if (message instanceof CoordinatorMessage.Topology topology) {
             topologyVersion = Math.max(topologyVersion, topology.topology().version());
-            dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.updateTopology(topology.topology())));
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology.topology())));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
             prepareAttempt(prepare.deployment());
         } else if (message instanceof CoordinatorMessage.Start start) {
@@ -103,7 +103,7 @@ public final class Worker implements CoordinatorSession.Listener {
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
         } else if (message instanceof CoordinatorMessage.WarmUp warmUp) {
-            dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.warmUp(warmUp.deployment())));
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.warmUp(warmUp.deployment())));
         }
     }
 
@@ -113,7 +113,7 @@ public final class Worker implements CoordinatorSession.Listener {
             if (held.getAttempt() == deployment.attempt()) {
                 held.getUnsettledReports().stream()
                         .filter(NodeMessage.Prepared.class::isInstance)
-                        .forEach(session::send);
+                        .forEach(session::sendMessage);
             }
             return;
         }
@@ -137,7 +137,7 @@ public final class Worker implements CoordinatorSession.Listener {
         if (!keepState) {
             attemptsByJobId.remove(jobId);
         }
-        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.abortAttempt(jobId, keepState)));
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.abortAttempt(jobId, keepState)));
     }
 
     private void startPreload(CoordinatorMessage.Preload preload) {
@@ -146,8 +146,8 @@ public final class Worker implements CoordinatorSession.Listener {
             holdAttempt(preload.deployment());
         }
         runOnDataLoops(
-                (dataLoop, completion) -> dataLoop.preload(preload, completion),
-                () -> session.send(new NodeMessage.Preloaded(jobId, preload.preloadId())));
+                (dataLoop, completion) -> dataLoop.startPreload(preload, completion),
+                () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId())));
     }
 
     private void holdAttempt(Deployment deployment) {
@@ -164,7 +164,7 @@ public final class Worker implements CoordinatorSession.Listener {
         }
         findAttempt(report.attempt()).ifPresent(held -> {
             held.addReport(report);
-            session.send(report);
+            session.sendMessage(report);
         });
     }
 
@@ -175,13 +175,13 @@ public final class Worker implements CoordinatorSession.Listener {
         boolean idle = attemptsByJobId.isEmpty();
         long intervalMs =
                 idle ? CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS : CoordinatorSession.HEARTBEAT_INTERVAL_MS;
-        heartbeatTimer = loop.schedule(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
+        heartbeatTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         if (!idle) {
             boolean withMetrics = ++heartbeatCount % HEARTBEATS_PER_METRICS == 0;
             probes.forEach(probe -> progress.addAll(probe.takeProgress(withMetrics)));
         }
-        session.send(new NodeMessage.WorkerHeartbeat(loop.getCurrentTimeMs(), progress));
+        session.sendMessage(new NodeMessage.WorkerHeartbeat(loop.getCurrentTimeMs(), progress));
     }
 
     private Optional<HeldAttempt> findAttempt(long attempt) {
@@ -195,17 +195,17 @@ public final class Worker implements CoordinatorSession.Listener {
 
     private void runOnMembers(HeldAttempt held, Consumer<GroupMember> action) {
         long jobId = held.getJobId();
-        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> self.runOnMember(jobId, action)));
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.runOnMember(jobId, action)));
     }
 
     /** Runs {@code continuation} on the control loop when {@code action} has signalled completion on every data loop. */
     private void runOnDataLoops(BiConsumer<DataLoop, Runnable> action, Runnable continuation) {
         int[] remainingCount = {dataLoops.size()};
-        Runnable completion = () -> loop.execute(() -> {
+        Runnable completion = () -> loop.executeTask(() -> {
             if (--remainingCount[0] == 0) {
                 continuation.run();
             }
         });
-        dataLoops.forEach(dataLoop -> dataLoop.execute(self -> action.accept(self, completion)));
+        dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> action.accept(self, completion)));
     }
 }

@@ -36,6 +36,6 @@ public record WorkerConfig(
                 coordinators,
                 memoryLimitBytes,
                 Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
-                Experiments.parse(System.getProperties()));
+                Experiments.parseProperties(System.getProperties()));
     }
 }

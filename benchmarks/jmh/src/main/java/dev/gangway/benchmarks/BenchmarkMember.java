@@ -111,8 +111,8 @@ public final class BenchmarkMember {
         clockMs += epochMs;
         CpuTimer.countEvents((long) epochMs * workload.eventsPerMs());
         measureStage("source", () -> {
-            reader.read(batches, List.of(), clockMs);
-            eventRouter.flush();
+            reader.readBatches(batches, List.of(), clockMs);
+            eventRouter.flushCounts();
         });
         long watermark = reader.getWatermark();
         reader.takeCheckpoint(watermark);
@@ -136,11 +136,11 @@ public final class BenchmarkMember {
         BatchSink changelog = (keyGroup, batch, offset, length) ->
                 appendChangelog(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, batch, offset, length);
         for (DeduplicateKeyGroup group : deduplicateGroups) {
-            operator.advance(group, watermark, rows, changelog, lateReports);
-            group.release(watermark - 2L * epochMs);
+            operator.advanceWatermark(group, watermark, rows, changelog, lateReports);
+            group.releaseUndoHistory(watermark - 2L * epochMs);
         }
-        operator.flush();
-        lateReports.advance(watermark, rows);
+        operator.flushCounts();
+        lateReports.advanceWatermark(watermark, rows);
     }
 
     private void countEvents(int stageId, long watermark) {
@@ -150,13 +150,13 @@ public final class BenchmarkMember {
             groups[keyGroup].applyChangelog(batch, offset, length);
         };
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
-            windowInputs[stageId - 1][keyGroup].advance(watermark, changelog);
-            while (!groups[keyGroup].emit(watermark, MAX_WORK, rows)) {
+            windowInputs[stageId - 1][keyGroup].advanceWatermark(watermark, changelog);
+            while (!groups[keyGroup].emitRows(watermark, MAX_WORK, rows)) {
                 // Each call does a bounded amount of work.
             }
         }
         for (WindowKeyGroup group : groups) {
-            group.release(watermark - 2L * epochMs);
+            group.releaseUndoHistory(watermark - 2L * epochMs);
         }
     }
 
@@ -170,9 +170,9 @@ public final class BenchmarkMember {
 
     private void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         if (stageId == JobSpec.DEDUPLICATE_STAGE_ID) {
-            deduplicateGroups[keyGroup].accept(record, offset, length);
+            deduplicateGroups[keyGroup].acceptRecord(record, offset, length);
         } else {
-            windowInputs[stageId - 1][keyGroup].accept(record, offset, length);
+            windowInputs[stageId - 1][keyGroup].acceptRecord(record, offset, length);
         }
     }
 }

@@ -81,6 +81,6 @@ final class ChangelogCopies {
         } else if (!standby) {
             ((DeduplicateKeyGroup) copy.state).extendIndex(Long.MAX_VALUE);
         }
-        copy.state.release(watermark);
+        copy.state.releaseUndoHistory(watermark);
     }
 }

@@ -68,7 +68,7 @@ public final class ChangelogReplay {
     }
 
     private static void countEntries(WindowKeyGroup group, long watermark) {
-        while (!group.emit(watermark, BenchmarkMember.MAX_WORK, (keyGroup, batch, offset, length) -> {})) {
+        while (!group.emitRows(watermark, BenchmarkMember.MAX_WORK, (keyGroup, batch, offset, length) -> {})) {
             // Each call does a bounded amount of work.
         }
     }

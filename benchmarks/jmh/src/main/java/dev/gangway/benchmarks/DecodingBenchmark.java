@@ -49,7 +49,7 @@ public class DecodingBenchmark extends CpuBenchmark {
         PartitionReader reader = source.startReader(0, 0, 0);
         CpuTimer.countEvents((long) EVENTS_PER_MS * DURATION_MS);
         CpuTimer.measureSection(
-                "source", () -> reader.read(batches, List.of(), BenchmarkMember.START_MS + DURATION_MS));
+                "source", () -> reader.readBatches(batches, List.of(), BenchmarkMember.START_MS + DURATION_MS));
         return checksum;
     }
 }

@@ -17,7 +17,7 @@ public record ByteSize(long bytes) {
             Pattern.compile("([0-9]{1,19}(?:\\.[0-9]{1,9})?) ?(?:([KMGT])(?:I?B)?|B)?", Pattern.CASE_INSENSITIVE);
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public static ByteSize parse(String text) {
+    public static ByteSize parseSize(String text) {
         Matcher matcher = SYNTAX.matcher(text.strip());
         if (matcher.matches()) {
             String prefix = matcher.group(2);
@@ -41,7 +41,7 @@ public record ByteSize(long bytes) {
         return String.format(Locale.ROOT, "%.1f %ciB", value, UNIT_PREFIXES.charAt(exponent - 1));
     }
 
-    /** Exact, so that {@link #parse} returns an equal value. */
+    /** Exact, so that {@link #parseSize} returns an equal value. */
     @JsonValue
     @Override
     public String toString() {

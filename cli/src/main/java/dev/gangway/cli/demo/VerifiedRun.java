@@ -92,7 +92,8 @@ public final class VerifiedRun implements AutoCloseable {
         client.createTopic(new AdminRequest.CreateTopic(
                 createRequestId(), ExampleJob.INPUT_TOPIC, partitionCount, null, null, null));
         Path jobFile = ExampleJob.writeJobFile(directory, PARALLELISM);
-        JobStatus job = client.submitJob(new AdminRequest.SubmitJob(createRequestId(), JobFileParser.parse(jobFile)));
+        JobStatus job =
+                client.submitJob(new AdminRequest.SubmitJob(createRequestId(), JobFileParser.parseJobFile(jobFile)));
         printStep(
                 "Job %s runs %d tasks: deduplicate, then count per card and merchant", job.name(), job.runningTasks());
 

@@ -31,7 +31,7 @@ public final class JobCommand {
         private Path path;
 
         JobSpec parseSpec() throws JobFileException {
-            return JobFileParser.parse(path);
+            return JobFileParser.parseJobFile(path);
         }
     }
 

@@ -148,7 +148,7 @@ public final class NodeAssembly {
     /** Waits for {@code startup}, so that a port in use or a bad data directory is reported as the command's error. */
     private static void runOnLoop(Environment environment, Runnable startup) {
         try {
-            CompletableFuture.runAsync(startup, environment.loop()::execute).join();
+            CompletableFuture.runAsync(startup, environment.loop()::executeTask).join();
         } catch (CompletionException error) {
             if (error.getCause() instanceof UncheckedIOException || error.getCause() instanceof IllegalStateException) {
                 throw CommandException.createFailure(

@@ -79,43 +79,44 @@ public record NodeConfig(
     }
 
     /** Throws {@link IllegalArgumentException} with the name of the first invalid field. */
-    void validate() {
-        require(id != null, "id is missing");
-        require(role != null, "role is missing");
-        require(address != null, "address is missing");
-        require(coordinators != null && !coordinators.isEmpty(), "coordinators is missing");
-        require(ID_SYNTAX.matcher(id).matches(), "id=" + id + " must match " + ID_SYNTAX);
-        coordinators.forEach((peerId, peer) -> require(peer != null, "coordinators." + peerId + " has no address"));
-        require(role == NodeRole.WORKER || dataDir != null, "data_dir is missing");
-        require(role != NodeRole.WORKER || slots != null, "slots is missing");
-        require(tls == null || tls.ca() != null, "tls.ca is missing");
-        require(tls == null || tls.certificate() != null, "tls.certificate is missing");
+    void validateFields() {
+        requireCondition(id != null, "id is missing");
+        requireCondition(role != null, "role is missing");
+        requireCondition(address != null, "address is missing");
+        requireCondition(coordinators != null && !coordinators.isEmpty(), "coordinators is missing");
+        requireCondition(ID_SYNTAX.matcher(id).matches(), "id=" + id + " must match " + ID_SYNTAX);
+        coordinators.forEach(
+                (peerId, peer) -> requireCondition(peer != null, "coordinators." + peerId + " has no address"));
+        requireCondition(role == NodeRole.WORKER || dataDir != null, "data_dir is missing");
+        requireCondition(role != NodeRole.WORKER || slots != null, "slots is missing");
+        requireCondition(tls == null || tls.ca() != null, "tls.ca is missing");
+        requireCondition(tls == null || tls.certificate() != null, "tls.certificate is missing");
         requireRole(NodeRole.WORKER, "slots", slots);
         requireRole(NodeRole.WORKER, "data_loops", dataLoops);
         requireRole(NodeRole.WORKER, "memory_limit", memoryLimit);
         requireRole(NodeRole.LOG, "disk_limit", diskLimit);
         requireRole(NodeRole.COORDINATOR, "epoch_interval_ms", epochIntervalMs);
-        require(slots == null || slots > 0, "slots=" + slots + " must be positive");
-        require(
+        requireCondition(slots == null || slots > 0, "slots=" + slots + " must be positive");
+        requireCondition(
                 dataLoops == null || (dataLoops > 0 && dataLoops <= MAX_DATA_LOOPS),
                 "data_loops=" + dataLoops + " must be from 1 to " + MAX_DATA_LOOPS);
-        require(
+        requireCondition(
                 epochIntervalMs == null || epochIntervalMs > 0,
                 "epoch_interval_ms=" + epochIntervalMs + " must be positive");
-        require(
+        requireCondition(
                 role != NodeRole.COORDINATOR || address.equals(coordinators.get(id)),
                 "coordinators must list this node as " + id + ": " + address);
         int portCount = listAddresses().size();
-        require(
+        requireCondition(
                 address.port() > 0 && address.port() + portCount - 1 <= MAX_PORT,
                 "address=" + address + " must be the first of " + portCount + " ports from 1 to " + MAX_PORT);
     }
 
     private void requireRole(NodeRole expectedRole, String field, @Nullable Object value) {
-        require(value == null || role == expectedRole, field + " does not apply to this role");
+        requireCondition(value == null || role == expectedRole, field + " does not apply to this role");
     }
 
-    private static void require(boolean condition, String message) {
+    private static void requireCondition(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }

@@ -47,7 +47,7 @@ public final class NodeConfigFile {
             if (config == null) {
                 throw new IllegalArgumentException("the file is empty");
             }
-            config.validate();
+            config.validateFields();
             return config;
         } catch (JsonProcessingException error) {
             throw CommandException.createUsageError(file + ": " + describeError(error));
@@ -84,7 +84,7 @@ public final class NodeConfigFile {
     private static final class AddressDeserializer extends JsonDeserializer<Address> {
         @Override
         public Address deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return Address.parse(parser.getText());
+            return Address.parseAddress(parser.getText());
         }
     }
 }

@@ -68,12 +68,12 @@ final class LocalSource implements RowSink, EventSink {
                 0,
                 APPEND_TIME_MS);
         batchWriter.appendRow(null, value, 0, value.length);
-        batchWriter.finish();
+        batchWriter.finishBatch();
     }
 
     private void readBatch(long line, ByteBuf batch) {
         batch.setLong(RecordBatches.BASE_OFFSET_OFFSET, line);
-        source.startReader(0, line, line + 1).read(batch, List.of(), APPEND_TIME_MS);
+        source.startReader(0, line, line + 1).readBatches(batch, List.of(), APPEND_TIME_MS);
     }
 
     private void rejectRow(long line, String detail) {

@@ -59,42 +59,42 @@ final class LocalStages implements RecordRouter {
     }
 
     @Override
-    public void route(int stageId, int keyGroup, byte[] record, int offset, int length) {
+    public void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         switch (stageId) {
-            case EXCEPTIONS_STAGE_ID -> exceptions.accept(record, offset, length);
+            case EXCEPTIONS_STAGE_ID -> exceptions.acceptRecord(record, offset, length);
             case JobSpec.DEDUPLICATE_STAGE_ID ->
-                Objects.requireNonNull(deduplicateGroup).accept(record, offset, length);
+                Objects.requireNonNull(deduplicateGroup).acceptRecord(record, offset, length);
             // A job file numbers its window stages from 1.
-            default -> windowInputs.get(stageId - 1).accept(record, offset, length);
+            default -> windowInputs.get(stageId - 1).acceptRecord(record, offset, length);
         }
     }
 
     /** Closes every window, and prints the rows one topic after another. */
     void writeRows(RowPrinter printer) {
-        eventRouter.flush();
+        eventRouter.flushCounts();
         if (deduplicateGroup != null) {
             DeduplicateOperator operator = new DeduplicateOperator(job, this, true);
-            operator.advance(
+            operator.advanceWatermark(
                     deduplicateGroup,
                     Watermarks.MAX,
                     printer.createUniqueSink(),
                     (partition, batch, offset, length) -> {},
                     exceptions);
-            operator.flush();
+            operator.flushCounts();
         }
         for (int index = 0; index < windowInputs.size(); index++) {
             JobSpec.Window window = job.windows().get(index);
             WindowKeyGroup group = new WindowKeyGroup(job, window, KEY_GROUP, Watermarks.MIN, memory);
             windowInputs
                     .get(index)
-                    .advance(
+                    .advanceWatermark(
                             Watermarks.MAX,
                             (partition, batch, offset, length) -> group.applyChangelog(batch, offset, length));
             boolean complete;
             do {
-                complete = group.emit(Watermarks.MAX, MAX_EMIT_WORK, printer.createCountSink(window));
+                complete = group.emitRows(Watermarks.MAX, MAX_EMIT_WORK, printer.createCountSink(window));
             } while (!complete);
         }
-        exceptions.advance(Watermarks.MAX, printer.createExceptionSink());
+        exceptions.advanceWatermark(Watermarks.MAX, printer.createExceptionSink());
     }
 }

@@ -41,7 +41,7 @@ public final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, JobFileException {
-        JobSpec job = JobFileParser.parse(jobFile);
+        JobSpec job = JobFileParser.parseJobFile(jobFile);
         try {
             runJob(job);
         } catch (InputFileException error) {

@@ -84,7 +84,7 @@ public final class TestCertificates {
 
     private void writeFiles(Path directory) throws IOException, GeneralSecurityException, OperatorCreationException {
         try (JcaPEMWriter writer = new JcaPEMWriter(createFile(directory.resolve(TlsFiles.CA_FILE_NAME)))) {
-            writer.writeObject(sign(createBuilder(AUTHORITY_NAME, authorityKeys)
+            writer.writeObject(signCertificate(createBuilder(AUTHORITY_NAME, authorityKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))));
         }
@@ -112,7 +112,7 @@ public final class TestCertificates {
             purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
             builder.addExtension(Extension.subjectAlternativeName, false, nodeNames);
         }
-        return sign(builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)));
+        return signCertificate(builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)));
     }
 
     private X509v3CertificateBuilder createBuilder(X500Name subject, KeyPair subjectKeys)
@@ -136,7 +136,7 @@ public final class TestCertificates {
                         extensions.createAuthorityKeyIdentifier(authorityKeys.getPublic()));
     }
 
-    private X509CertificateHolder sign(X509v3CertificateBuilder builder) throws OperatorCreationException {
+    private X509CertificateHolder signCertificate(X509v3CertificateBuilder builder) throws OperatorCreationException {
         return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
     }
 

@@ -37,7 +37,7 @@ public record TlsFiles(
     /** Relative paths start at {@code baseDirectory}. */
     public TlsCredentials loadCredentials(Path baseDirectory) {
         try {
-            return TlsCredentials.load(
+            return TlsCredentials.loadCredentials(
                     baseDirectory.resolve(ca), baseDirectory.resolve(certificate), baseDirectory.resolve(getKeyFile()));
         } catch (IOException error) {
             throw CommandException.createUsageError(String.valueOf(error.getMessage()));

@@ -65,31 +65,32 @@ class MutualTlsTest {
                 "ADMIN; false; refused"
             })
     void grantsTheRolesOfTheCertificate(Role role, boolean forClients, String expected) {
-        Address address = startServer("127.0.0.1", load("trusted", Role.NODE), forClients);
-        assertThat(exchange(address, load("trusted", role))).isEqualTo(expected);
+        Address address = startServer("127.0.0.1", loadCredentials("trusted", Role.NODE), forClients);
+        assertThat(exchangeFrame(address, loadCredentials("trusted", role))).isEqualTo(expected);
     }
 
     @Test
     void refusesPlaintextAndForeignCertificates() throws IOException {
-        Address address = startServer("127.0.0.1", load("trusted", Role.NODE), true);
+        Address address = startServer("127.0.0.1", loadCredentials("trusted", Role.NODE), true);
         Path bothAuthorities = Files.writeString(
                 directory.resolve("both.pem"),
                 Files.readString(directory.resolve("trusted/ca.pem"))
                         + Files.readString(directory.resolve("foreign/ca.pem")));
-        assertThat(exchange(address, null)).isEqualTo(REFUSED);
-        assertThat(exchange(
+        assertThat(exchangeFrame(address, null)).isEqualTo(REFUSED);
+        assertThat(exchangeFrame(
                         address,
                         new TlsFiles(bothAuthorities.toString(), "foreign/node.pem", null).loadCredentials(directory)))
                 .isEqualTo(REFUSED);
-        assertThat(exchange(address, load("trusted", Role.NODE))).isNotEqualTo(REFUSED);
+        assertThat(exchangeFrame(address, loadCredentials("trusted", Role.NODE)))
+                .isNotEqualTo(REFUSED);
     }
 
     @Test
     void refusesAServerThatIsNoNodeOrHasAnotherName() {
-        TlsCredentials node = load("trusted", Role.NODE);
-        assertThat(exchange(startServer("127.0.0.1", load("trusted", Role.ADMIN), true), node))
+        TlsCredentials node = loadCredentials("trusted", Role.NODE);
+        assertThat(exchangeFrame(startServer("127.0.0.1", loadCredentials("trusted", Role.ADMIN), true), node))
                 .isEqualTo(REFUSED);
-        assertThat(exchange(startServer("127.0.0.2", node, true), node)).isEqualTo(REFUSED);
+        assertThat(exchangeFrame(startServer("127.0.0.2", node, true), node)).isEqualTo(REFUSED);
     }
 
     @ParameterizedTest
@@ -115,7 +116,7 @@ class MutualTlsTest {
                 .hasMessageContaining("without a port");
     }
 
-    private static TlsCredentials load(String authority, Role role) {
+    private static TlsCredentials loadCredentials(String authority, Role role) {
         return TlsFiles.locateFiles(Path.of(authority), role).loadCredentials(directory);
     }
 
@@ -127,11 +128,12 @@ class MutualTlsTest {
 
     private Address startServer(String host, TlsCredentials credentials, boolean forClients) {
         Environment environment = createEnvironment(credentials, 1);
-        return CompletableFuture.supplyAsync(() -> listen(environment, host, forClients), environment.loop()::execute)
+        return CompletableFuture.supplyAsync(
+                        () -> startListener(environment, host, forClients), environment.loop()::executeTask)
                 .join();
     }
 
-    private static Address listen(Environment environment, String host, boolean forClients) {
+    private static Address startListener(Environment environment, String host, boolean forClients) {
         Address address = new Address(host, 23_600 + new Random().nextInt(100));
         try {
             if (forClients) {
@@ -141,11 +143,11 @@ class MutualTlsTest {
             }
             return address;
         } catch (UncheckedIOException portInUse) {
-            return listen(environment, host, forClients);
+            return startListener(environment, host, forClients);
         }
     }
 
-    private String exchange(Address address, TlsCredentials credentials) {
+    private String exchangeFrame(Address address, TlsCredentials credentials) {
         Environment environment = createEnvironment(credentials, 0);
         CompletableFuture<String> answer = new CompletableFuture<>();
         Connection.Listener listener = new Connection.Listener() {
@@ -161,10 +163,10 @@ class MutualTlsTest {
         };
         environment
                 .loop()
-                .execute(() -> environment
+                .executeTask(() -> environment
                         .network()
                         .connect(address, listener)
-                        .send(Unpooled.wrappedBuffer(new byte[1_000_000])));
+                        .sendFrame(Unpooled.wrappedBuffer(new byte[1_000_000])));
         return answer.join();
     }
 
@@ -173,7 +175,7 @@ class MutualTlsTest {
         public void onFrame(ByteBuf frame) {
             List<Role> roles =
                     Arrays.stream(Role.values()).filter(connection::hasRole).toList();
-            connection.send(Unpooled.copiedBuffer(frame.readableBytes() + " " + roles, StandardCharsets.UTF_8));
+            connection.sendFrame(Unpooled.copiedBuffer(frame.readableBytes() + " " + roles, StandardCharsets.UTF_8));
         }
 
         @Override

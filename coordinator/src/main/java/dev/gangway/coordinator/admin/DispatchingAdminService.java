@@ -28,97 +28,97 @@ public final class DispatchingAdminService implements AdminService {
 
     @Override
     public CompletableFuture<ClusterStatus> getClusterStatus() {
-        return dispatch(AdminService::getClusterStatus);
+        return dispatchCommand(AdminService::getClusterStatus);
     }
 
     @Override
     public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
-        return dispatch(service -> service.submitJob(request));
+        return dispatchCommand(service -> service.submitJob(request));
     }
 
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
-        return dispatch(service -> service.updateJob(request));
+        return dispatchCommand(service -> service.updateJob(request));
     }
 
     @Override
     public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
-        return dispatch(service -> service.cancelJob(request));
+        return dispatchCommand(service -> service.cancelJob(request));
     }
 
     @Override
     public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
-        return dispatch(service -> service.suspendJob(request));
+        return dispatchCommand(service -> service.suspendJob(request));
     }
 
     @Override
     public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
-        return dispatch(service -> service.resumeJob(request));
+        return dispatchCommand(service -> service.resumeJob(request));
     }
 
     @Override
     public CompletableFuture<JobStatus> getJobStatus(String name) {
-        return dispatch(service -> service.getJobStatus(name));
+        return dispatchCommand(service -> service.getJobStatus(name));
     }
 
     @Override
     public CompletableFuture<List<JobStatus>> listJobs() {
-        return dispatch(AdminService::listJobs);
+        return dispatchCommand(AdminService::listJobs);
     }
 
     @Override
     public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
-        return dispatch(service -> service.createTopic(request));
+        return dispatchCommand(service -> service.createTopic(request));
     }
 
     @Override
     public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
-        return dispatch(service -> service.alterTopic(request));
+        return dispatchCommand(service -> service.alterTopic(request));
     }
 
     @Override
     public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
-        return dispatch(service -> service.deleteTopic(request));
+        return dispatchCommand(service -> service.deleteTopic(request));
     }
 
     @Override
     public CompletableFuture<TopicStatus> describeTopic(String name) {
-        return dispatch(service -> service.describeTopic(name));
+        return dispatchCommand(service -> service.describeTopic(name));
     }
 
     @Override
     public CompletableFuture<List<TopicStatus>> listTopics() {
-        return dispatch(AdminService::listTopics);
+        return dispatchCommand(AdminService::listTopics);
     }
 
     @Override
     public CompletableFuture<TopicSchema> getTopicSchema(String name) {
-        return dispatch(service -> service.getTopicSchema(name));
+        return dispatchCommand(service -> service.getTopicSchema(name));
     }
 
     @Override
     public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
-        return dispatch(service -> service.drainNode(request));
+        return dispatchCommand(service -> service.drainNode(request));
     }
 
     @Override
     public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
-        return dispatch(service -> service.undrainNode(request));
+        return dispatchCommand(service -> service.undrainNode(request));
     }
 
     @Override
     public CompletableFuture<NodeStatus> removeNode(AdminRequest.ChangeNode request) {
-        return dispatch(service -> service.removeNode(request));
+        return dispatchCommand(service -> service.removeNode(request));
     }
 
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
-        return dispatch(service -> service.abandonReplicas(request));
+        return dispatchCommand(service -> service.abandonReplicas(request));
     }
 
-    private <T> CompletableFuture<T> dispatch(Function<AdminService, CompletableFuture<T>> command) {
+    private <T> CompletableFuture<T> dispatchCommand(Function<AdminService, CompletableFuture<T>> command) {
         CompletableFuture<T> future = new CompletableFuture<>();
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             try {
                 CompletableFuture<T> unused = command.apply(leaderService.get()).whenComplete((result, failure) -> {
                     if (failure == null) {

@@ -45,7 +45,7 @@ final class JobDefinitions {
                                     : " is the output of a job, which no job can read"));
         }
         if (input.schema() == null) {
-            transaction.add(new Change.PutTopic(new Topic(input.info(), 0, OutputSchemas.getInputSchema(spec))));
+            transaction.addChange(new Change.PutTopic(new Topic(input.info(), 0, OutputSchemas.getInputSchema(spec))));
         }
         JobDefinitions factory = new JobDefinitions(
                 transaction, jobId, spec, ShardPlacer.createJobShards(transaction, jobId, spec.maxParallelism()));
@@ -83,7 +83,7 @@ final class JobDefinitions {
         }
         old.stages().stream()
                 .filter(stage -> !stages.contains(stage))
-                .forEach(stage -> transaction.add(new Change.DeleteTopic(stage.changelogTopicId())));
+                .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
         return new JobDefinition(
                 spec,
                 old.inputTopicId(),

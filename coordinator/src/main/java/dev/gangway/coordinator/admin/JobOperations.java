@@ -55,7 +55,7 @@ final class JobOperations {
         long jobId = metadata.getNextJobId();
         JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec);
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
-        transaction.add(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
+        transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
         scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
     }
 
@@ -71,7 +71,7 @@ final class JobOperations {
             requireCompleteMembership();
             requireSlotsForUpdate(metadata, job, spec);
         }
-        transaction.add(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
+        transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
         if (job.needsSlots()) {
             scheduler.deployJob(
                     transaction,
@@ -86,7 +86,7 @@ final class JobOperations {
             requireCompleteMembership();
             requireFreeSlots(
                     transaction.getMetadata(), job.spec(), SlotAllocator.countMinimumSlots(job.spec()), "at least ");
-            transaction.add(new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "resumed", null, null));
+            transaction.addChange(new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "resumed", null, null));
             scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
         }
     }

@@ -54,7 +54,7 @@ final class JobStatusReader {
                 job.history().restartCount(),
                 job.history().recentRestarts(),
                 metrics == null ? null : metrics.findWatermarkHolder(),
-                metrics == null ? null : metrics.summarize(job));
+                metrics == null ? null : metrics.summarizeMetrics(job));
     }
 
     private static String describeStoppedJob(Job job) {

@@ -64,7 +64,7 @@ public final class LeaderAdminService implements AdminService {
         nodeOperations = new NodeOperations(membership, coordinators);
         jobReader = new JobStatusReader(executor, movePlanner);
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
-        clock.repeat(POLL_INTERVAL_MS, pendingResults::pollResults);
+        clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
     }
 
     /** Ends the term. */
@@ -80,7 +80,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
         JobOperations.validateSpec(request.spec());
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> jobOperations.submitJob(transaction, request.spec()),
                 () -> findStartedJob(request.spec().name()));
@@ -89,7 +89,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
         JobOperations.validateSpec(request.spec());
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> jobOperations.updateJob(transaction, request.spec()),
                 () -> Optional.of(describeJob(request.spec().name()))
@@ -98,7 +98,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> jobOperations.cancelJob(transaction, request.name()),
                 () -> Optional.of(describeJob(request.name())));
@@ -106,7 +106,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> jobOperations.suspendJob(transaction, request.name()),
                 () -> Optional.of(describeJob(request.name())));
@@ -114,7 +114,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> jobOperations.resumeJob(transaction, request.name()),
                 () -> findStartedJob(request.name()));
@@ -134,7 +134,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> TopicOperations.createInputTopic(transaction, request),
                 () -> Optional.of(readTopic(request.name()))
@@ -143,7 +143,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
-        return execute(
+        return executeRequest(
                 request,
                 transaction -> TopicOperations.alterTopic(transaction, request),
                 () -> Optional.of(readTopic(request.name())));
@@ -151,7 +151,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
-        return execute(
+        return executeRequest(
                         request,
                         transaction -> TopicOperations.deleteTopic(transaction, request.name()),
                         () -> Optional.of(request))
@@ -215,11 +215,11 @@ public final class LeaderAdminService implements AdminService {
         if (request.nodeId() == null) {
             throw new AdminException(Kind.INVALID, "node_id is missing");
         }
-        return execute(request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
+        return executeRequest(request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
     }
 
     /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
-    private <T> CompletableFuture<T> execute(
+    private <T> CompletableFuture<T> executeRequest(
             AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
         String requestId = request.requestId();
         if (requestId == null || requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
@@ -230,16 +230,16 @@ public final class LeaderAdminService implements AdminService {
             throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
         }
         if (!store.getProposed().hasRequest(requestId)) {
-            Transaction transaction = decide(decision);
-            transaction.add(new Change.RecordRequest(requestId));
-            store.propose(transaction.getChanges(), pendingResults::pollResults);
+            Transaction transaction = buildTransaction(decision);
+            transaction.addChange(new Change.RecordRequest(requestId));
+            store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
         }
         return pendingResults.awaitResult(
                 () -> store.getCommitted().hasRequest(requestId) ? result.get() : Optional.empty());
     }
 
     /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */
-    private Transaction decide(Consumer<Transaction> decision) {
+    private Transaction buildTransaction(Consumer<Transaction> decision) {
         Transaction transaction = store.beginTransaction();
         try {
             decision.accept(transaction);

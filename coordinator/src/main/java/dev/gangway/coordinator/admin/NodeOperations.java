@@ -29,12 +29,12 @@ final class NodeOperations {
         WorkerRecord worker = metadata.findWorker(nodeId);
         LogNodeRecord logNode = metadata.findLogNode(nodeId);
         if (worker != null) {
-            transaction.add(new Change.PutWorker(worker.withMode(mode)));
+            transaction.addChange(new Change.PutWorker(worker.withMode(mode)));
         } else if (logNode != null) {
             if (mode == NodeMode.REMOVED) {
                 requireSpareNodes(metadata, nodeId);
             }
-            transaction.add(new Change.PutLogNode(logNode.withMode(mode)));
+            transaction.addChange(new Change.PutLogNode(logNode.withMode(mode)));
         } else if (!coordinators.addresses().containsKey(nodeId)) {
             throw new AdminException(Kind.NOT_FOUND, "node " + nodeId + " does not exist");
         } else if (mode == NodeMode.REMOVED) {
@@ -67,7 +67,7 @@ final class NodeOperations {
                 throw new AdminException(
                         Kind.CONFLICT, "log node " + nodeId + " has the last replica of shard " + shard.id());
             }
-            transaction.add(new Change.PutShard(ShardChanges.setAbandonedReplicas(shard, abandoned)));
+            transaction.addChange(new Change.PutShard(ShardChanges.setAbandonedReplicas(shard, abandoned)));
         }
     }
 

@@ -24,7 +24,7 @@ public final class LeaderClock {
     public LeaderClock(EventLoop loop) {
         this.loop = loop;
         lastReadNs = loop.getNanoTime();
-        repeat(TICK_MS, this::advanceTime);
+        schedulePeriodicTask(TICK_MS, this::advanceTime);
     }
 
     /** Milliseconds since the term began, without pauses. */
@@ -47,7 +47,7 @@ public final class LeaderClock {
     }
 
     public void scheduleNs(long delayNs, Runnable task) {
-        loop.schedule(delayNs, () -> {
+        loop.scheduleTask(delayNs, () -> {
             if (!stopped) {
                 task.run();
             }
@@ -58,10 +58,10 @@ public final class LeaderClock {
         scheduleNs(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
     }
 
-    public void repeat(long intervalMs, Runnable task) {
+    public void schedulePeriodicTask(long intervalMs, Runnable task) {
         scheduleMs(intervalMs, () -> {
             task.run();
-            repeat(intervalMs, task);
+            schedulePeriodicTask(intervalMs, task);
         });
     }
 

@@ -245,7 +245,7 @@ final class Incarnation implements AutoCloseable {
     public void close() throws IOException {
         RatisStateMachine machine = stateMachine;
         if (machine != null) {
-            machine.detach();
+            machine.detachIncarnation();
         }
         server.close();
         // That call returns at once if Ratis is closing itself. The next incarnation must read the final log.

@@ -52,7 +52,7 @@ final class LeaderSession {
         term = division.getInfo().getCurrentTerm();
     }
 
-    void begin() {
+    void beginSession() {
         proposeCommand(new byte[0]);
     }
 
@@ -64,7 +64,7 @@ final class LeaderSession {
         try {
             proposerThread.execute(() -> submitCommand(callId, command));
         } catch (RejectedExecutionException e) {
-            end();
+            endSession();
         }
     }
 
@@ -103,7 +103,7 @@ final class LeaderSession {
     private void recordFailure(@Nullable Throwable error) {
         if (!ended) {
             LOG.info("Leadership in term={} ends with a rejected proposal: {}", term, String.valueOf(error));
-            end();
+            endSession();
         }
     }
 
@@ -127,7 +127,7 @@ final class LeaderSession {
         return ended;
     }
 
-    synchronized void end() {
+    synchronized void endSession() {
         if (!ended) {
             // The announcement comes first, so that it precedes that of the next session.
             relay.announceFollowing(null);

@@ -14,7 +14,7 @@ public interface MetadataLog {
      * Proposes {@code command}; only the leader may. Commands are applied in proposal order. Each is applied at most
      * once, and is applied unless leadership is lost first, which {@link StateMachine#onLeadershipChange} reports.
      */
-    void append(byte[] command);
+    void appendCommand(byte[] command);
 
     /** Asks another replica to lead. Best effort. */
     void transferLeadership();
@@ -28,7 +28,7 @@ public interface MetadataLog {
 
     /** The deterministic state that the log replicates. */
     interface StateMachine {
-        void apply(byte[] command);
+        void applyCommand(byte[] command);
 
         byte[] takeSnapshot();
 

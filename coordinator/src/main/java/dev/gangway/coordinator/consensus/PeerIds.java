@@ -1,6 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
-/** A Raft peer id is {@code NODE_ID@INCARNATION_ID}, so a voter that may have forgotten something never reappears. */
+/** A Raft peer id is {@code NODE_ID@INCARNATION_ID}, so a voter that may have lost state never reappears. */
 final class PeerIds {
     private PeerIds() {}
 

@@ -65,7 +65,7 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
     }
 
     @Override
-    public void append(byte[] command) {
+    public void appendCommand(byte[] command) {
         if (command.length == 0) {
             throw new IllegalArgumentException("command must not be empty");
         }

@@ -175,7 +175,7 @@ final class RatisStateMachine extends BaseStateMachine {
         if (!detached && getSession() == null && division.getInfo().isLeaderReady()) {
             LeaderSession next = new LeaderSession(division, relay);
             session = next;
-            next.begin();
+            next.beginSession();
         }
     }
 
@@ -209,7 +209,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     /** Ends this incarnation's effect on the state machine, whatever Ratis's threads still do. */
-    synchronized void detach() {
+    synchronized void detachIncarnation() {
         endSession();
         relayUnlessDetached(() -> relay.announceFollowing(null));
         detached = true;
@@ -218,7 +218,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private synchronized void endSession() {
         LeaderSession current = session;
         if (current != null) {
-            current.end();
+            current.endSession();
         }
     }
 

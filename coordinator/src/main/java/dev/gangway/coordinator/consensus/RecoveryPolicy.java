@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Decides in which Raft group an incarnation takes part. It has no I/O.
  *
  * <p>Each incarnation has a new peer id and an empty Raft log, and takes part in at most one group, so no voter ever
- * forgets a vote or an entry. An incarnation without a group is <em>unused</em>.
+ * loses a vote or an entry. An incarnation without a group is <em>unused</em>.
  *
  * <ol>
  *   <li>If a group has a leader, an unused incarnation joins it. The leader copies the log and then replaces the node's
@@ -71,7 +71,8 @@ final class RecoveryPolicy {
      * @param voters the peer ids in this replica's Raft configuration
      * @param observations only those made during this incarnation
      */
-    Decision decide(ReplicaStatus self, List<String> voters, Collection<PeerObservation> observations, long nowNs) {
+    Decision decideRecovery(
+            ReplicaStatus self, List<String> voters, Collection<PeerObservation> observations, long nowNs) {
         List<PeerObservation> peers = selectReachable(observations, nowNs);
         List<ReplicaStatus> replicas = Stream.concat(
                         Stream.of(self), peers.stream().map(PeerObservation::status))

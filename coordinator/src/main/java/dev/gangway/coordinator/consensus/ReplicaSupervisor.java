@@ -46,19 +46,19 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.store = store;
         this.relay = relay;
         Incarnation first = new Incarnation(config, store, relay, forced);
-        monitor = new PeerStatusPoller(config, thread, this::advance);
+        monitor = new PeerStatusPoller(config, thread, this::superviseReplica);
         running = new Running(first, new RecoveryPolicy(config), new VoterMaintenance(first, monitor));
         var unused = thread.scheduleWithFixedDelay(
                 () -> {
                     monitor.pollPeersIfDue(role);
-                    advance();
+                    superviseReplica();
                 },
                 0,
                 POLL_INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
     }
 
-    private void advance() {
+    private void superviseReplica() {
         if (thread.isShutdown()) {
             return;
         }
@@ -88,8 +88,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         ReplicaStatus self = incarnation.getStatus();
         role = self.role();
-        RecoveryPolicy.Decision decision =
-                current.policy().decide(self, incarnation.getVoters(), monitor.getObservations(), System.nanoTime());
+        RecoveryPolicy.Decision decision = current.policy()
+                .decideRecovery(self, incarnation.getVoters(), monitor.getObservations(), System.nanoTime());
         if (decision instanceof RecoveryPolicy.Decision.Retire retire) {
             retireIncarnation("restarting the replica, because " + retire.reason());
         } else if (decision instanceof RecoveryPolicy.Decision.Join join) {

@@ -33,7 +33,7 @@ final class StateMachineRelay {
     }
 
     void applyCommand(byte[] command) {
-        runOnLoop(() -> stateMachine.apply(command));
+        runOnLoop(() -> stateMachine.applyCommand(command));
     }
 
     void restoreSnapshot(byte[] snapshot) {
@@ -90,7 +90,7 @@ final class StateMachineRelay {
         if (closed) {
             return;
         }
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             if (!closed) {
                 task.run();
             }

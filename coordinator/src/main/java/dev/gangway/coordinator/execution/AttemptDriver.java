@@ -185,17 +185,17 @@ public final class AttemptDriver {
             held.put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
         }
         if (isStarted()) {
-            Session.broadcast(sessions, new CoordinatorMessage.Start(getAttempt()));
-            Session.broadcast(sessions, new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
+            Session.broadcastMessage(sessions, new CoordinatorMessage.Start(getAttempt()));
+            Session.broadcastMessage(sessions, new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
         } else {
-            Session.broadcast(sessions, new CoordinatorMessage.Prepare(deployment));
+            Session.broadcastMessage(sessions, new CoordinatorMessage.Prepare(deployment));
         }
     }
 
     void handlePrepared(Session session) {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
             restartTimer.recordPrepared();
-            Session.broadcast(listSessions(), new CoordinatorMessage.Start(getAttempt()));
+            Session.broadcastMessage(listSessions(), new CoordinatorMessage.Start(getAttempt()));
             startEpochs();
             LOG.info(
                     "Job {} started attempt={} on {} workers",
@@ -267,7 +267,7 @@ public final class AttemptDriver {
                 phases.formatDurations());
         Job job = store.getProposed().findJob(getJobId());
         if (job != null && job.attempt().number() == getAttempt()) {
-            store.propose(List.of(new Change.RecordRestartPhases(getJobId(), phases)));
+            store.proposeChanges(List.of(new Change.RecordRestartPhases(getJobId(), phases)));
         }
     }
 
@@ -300,7 +300,7 @@ public final class AttemptDriver {
         if (!closeOverdue && !stopped) {
             closedEpoch++;
             metrics.recordClose(closedEpoch);
-            Session.broadcast(listSessions(), new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
+            Session.broadcastMessage(listSessions(), new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
         }
     }
 }

@@ -50,7 +50,7 @@ public final class AttemptMetrics {
         lastSecondCommitLatenciesMs = new RecentMaximum(clock, HALF_SECOND_MS);
     }
 
-    public JobMetrics summarize(Job job) {
+    public JobMetrics summarizeMetrics(Job job) {
         long watermark = job.findEmittedWatermark();
         return new JobMetrics(
                 sumMetric(MemberMetrics::onTimeCount),
@@ -138,7 +138,7 @@ public final class AttemptMetrics {
     }
 
     void recordLastReport(NodeMessage.EpochPrepared report) {
-        lastReporters.add(report.memberIndex());
+        lastReporters.addSample(report.memberIndex());
         reportTimesNs.put(report.epoch(), clock.getNanoTime());
         steps.recordReport(report);
         Long closeTimeNs = closeTimesNs.get(report.epoch());
@@ -152,7 +152,7 @@ public final class AttemptMetrics {
         Map<Long, Long> committed = closeTimesNs.headMap(job.committed().epoch(), true);
         for (long closeTimeNs : committed.values()) {
             long latencyNs = clock.getNanoTime() - closeTimeNs;
-            commitLatenciesNs.add(latencyNs);
+            commitLatenciesNs.addSample(latencyNs);
             pacer.recordCommit(latencyNs);
             recentCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
             lastSecondCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
@@ -162,7 +162,7 @@ public final class AttemptMetrics {
         reported.values().forEach(reportTimeNs -> steps.recordConsensus(clock.getNanoTime() - reportTimeNs));
         reported.clear();
         if (followsWallClock(emittedWatermark)) {
-            outputLatenciesMs.add(Math.max(0, clock.getWallClockMs() - emittedWatermark));
+            outputLatenciesMs.addSample(Math.max(0, clock.getWallClockMs() - emittedWatermark));
         }
         emittedWatermark = job.findEmittedWatermark();
     }

@@ -86,7 +86,7 @@ public final class Execution {
         for (String workerId : driver.getWorkerIds()) {
             WorkerSession session = membership.findLiveWorker(workerId);
             if (session == null ? !membership.isAwaited(workerId) : !driver.hasWorker(session)) {
-                fail(new AttemptFailure(workerId, "worker " + workerId + " was lost during deployment", false));
+                failAttempt(new AttemptFailure(workerId, "worker " + workerId + " was lost during deployment", false));
                 return;
             }
         }
@@ -101,7 +101,7 @@ public final class Execution {
     void checkProgress() {
         AttemptFailure stall = findError() == null ? monitor.checkProgress() : null;
         if (stall != null) {
-            fail(stall);
+            failAttempt(stall);
         }
     }
 
@@ -111,9 +111,9 @@ public final class Execution {
             return;
         }
         if (!driver.hasWorker(session)) {
-            fail(new AttemptFailure(workerId, "worker " + workerId + " restarted", false));
+            failAttempt(new AttemptFailure(workerId, "worker " + workerId + " restarted", false));
         } else if (driver.isStarted() && !session.getHeldAttempts().containsKey(driver.getAttempt())) {
-            fail(new AttemptFailure(workerId, "worker " + workerId + " no longer has its tasks", false));
+            failAttempt(new AttemptFailure(workerId, "worker " + workerId + " no longer has its tasks", false));
         } else {
             driver.instructWorkers(List.of(session));
         }
@@ -130,7 +130,7 @@ public final class Execution {
         if (lost.size() == 1 || 4 * lost.size() <= driver.getWorkerIds().size()) {
             lost.forEach(id -> membership.getExclusions().recordFault(id, Exclusions.Fault.LOST, "keeps failing"));
         }
-        fail(new AttemptFailure(lost.get(0), subject + " " + cause, false));
+        failAttempt(new AttemptFailure(lost.get(0), subject + " " + cause, false));
     }
 
     void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {
@@ -166,7 +166,7 @@ public final class Execution {
         String reason = error.reason().substring(0, Math.min(error.reason().length(), MAX_REASON_LENGTH));
         String cause = "worker " + workerId + ": " + reason;
         if (error.fatal()) {
-            fail(new AttemptFailure(workerId, cause, true));
+            failAttempt(new AttemptFailure(workerId, cause, true));
             return;
         }
         suspects.addVotes(workerId, 1);
@@ -197,11 +197,11 @@ public final class Execution {
             } else {
                 membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
             }
-            fail(new AttemptFailure(workerId, cause, false));
+            failAttempt(new AttemptFailure(workerId, cause, false));
         }
     }
 
-    private void fail(AttemptFailure newFailure) {
+    private void failAttempt(AttemptFailure newFailure) {
         if (failure == null || (newFailure.fatal() && !failure.fatal())) {
             failure = newFailure;
             driver.stop();

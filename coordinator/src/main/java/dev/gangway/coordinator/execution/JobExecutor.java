@@ -44,9 +44,9 @@ public final class JobExecutor {
         this.fixedEpochIntervalMs = fixedEpochIntervalMs;
         this.failureListener = failureListener;
         visibility = new OutputVisibility(store, new ShardHealth(membership));
-        clock.repeat(
+        clock.schedulePeriodicTask(
                 StallMonitor.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
-        clock.repeat(PUBLICATION_INTERVAL_MS, this::publishWatermarks);
+        clock.schedulePeriodicTask(PUBLICATION_INTERVAL_MS, this::publishWatermarks);
     }
 
     /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */
@@ -133,13 +133,13 @@ public final class JobExecutor {
         Job job = store.getProposed().findJob(commit.jobId());
         if (job != null && job.attempt().number() == commit.attempt()) {
             Change publication = visibility.findPublication(commit.jobId());
-            store.propose(publication == null ? List.of(commit) : List.of(commit, publication));
+            store.proposeChanges(publication == null ? List.of(commit) : List.of(commit, publication));
         }
     }
 
     /** Publishes for the jobs that have not committed since the last call. */
     private void publishWatermarks() {
-        visibility.forgetDeletedJobs();
+        visibility.removeDeletedJobs();
         List<Change> changes = new ArrayList<>();
         for (Job job : store.getCommitted().getJobs()) {
             Execution execution = findExecution(job);
@@ -150,6 +150,6 @@ public final class JobExecutor {
                 }
             }
         }
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 }

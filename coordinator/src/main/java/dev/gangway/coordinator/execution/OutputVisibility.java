@@ -52,7 +52,7 @@ final class OutputVisibility {
                 : null;
     }
 
-    void forgetDeletedJobs() {
+    void removeDeletedJobs() {
         watermarksByEpoch.keySet().removeIf(jobId -> store.getCommitted().findJob(jobId) == null);
     }
 

@@ -10,7 +10,7 @@ final class RecentSamples {
     private final long[] values = new long[CAPACITY];
     private long count;
 
-    void add(long value) {
+    void addSample(long value) {
         values[(int) (count++ % CAPACITY)] = value;
     }
 

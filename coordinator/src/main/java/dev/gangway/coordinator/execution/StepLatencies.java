@@ -22,17 +22,17 @@ final class StepLatencies {
 
     void recordReport(NodeMessage.EpochPrepared lastReport) {
         for (int index = 0; index < memberStepsUs.size(); index++) {
-            memberStepsUs.get(index).add(lastReport.stepDurationsUs()[index]);
+            memberStepsUs.get(index).addSample(lastReport.stepDurationsUs()[index]);
         }
     }
 
     /** {@code lagMs} is how far the epoch's watermark was behind the clock when the epoch was closed. */
     void recordWatermarkLag(long lagMs) {
-        watermarkLagsUs.add(TimeUnit.MILLISECONDS.toMicros(lagMs));
+        watermarkLagsUs.addSample(TimeUnit.MILLISECONDS.toMicros(lagMs));
     }
 
     void recordConsensus(long durationNs) {
-        consensusUs.add(TimeUnit.NANOSECONDS.toMicros(durationNs));
+        consensusUs.addSample(TimeUnit.NANOSECONDS.toMicros(durationNs));
     }
 
     /** In the order in which a row passes the steps. */

@@ -60,11 +60,11 @@ public final class DelayMonitor {
         this.clock = clock;
         this.workers = workers;
         this.logNodes = logNodes;
-        clock.repeat(LOG_PROBE_INTERVAL_MS, () -> {
+        clock.schedulePeriodicTask(LOG_PROBE_INTERVAL_MS, () -> {
             sendProbes(logNodes, session -> true);
             logNodes.forEach(session -> session.sampleWriteDelay(clock.getTimeMs()));
         });
-        clock.repeat(
+        clock.schedulePeriodicTask(
                 WORKER_PROBE_INTERVAL_MS,
                 () -> sendProbes(workers, session -> session.isBusy() || isExcluded.test(session.getNodeId())));
     }

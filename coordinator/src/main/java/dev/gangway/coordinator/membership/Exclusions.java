@@ -66,7 +66,7 @@ public final class Exclusions {
         store.getProposed()
                 .getExclusions()
                 .forEach(stored -> setScore(stored.nodeId(), stored.score(), stored.cause()));
-        clock.repeat(CHECK_INTERVAL_MS, this::maintainExclusions);
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::maintainExclusions);
     }
 
     public void recordFault(String nodeId, Fault fault, String cause) {
@@ -99,7 +99,7 @@ public final class Exclusions {
 
     public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
-        transaction.add(new Change.DeleteExclusion(nodeId));
+        transaction.addChange(new Change.DeleteExclusion(nodeId));
     }
 
     private void setScore(String nodeId, int score, String cause) {
@@ -135,6 +135,6 @@ public final class Exclusions {
                 changes.add(new Change.PutExclusion(current));
             }
         });
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 }

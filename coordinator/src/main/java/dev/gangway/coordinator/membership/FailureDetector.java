@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * Decides when silence is a failure.
  *
- * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a quiet cluster. It grows with the longest recent gap between the
+ * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a lightly loaded cluster. It grows with the longest recent gap between the
  * messages of a node that stayed alive: on the same host, or on a quarter of all hosts, so that one slow host does not
  * delay detection on the others. It also grows with this process's own pauses. A node that has just begun to work is
  * compiling, like the others on its host, and gets a longer timeout.
@@ -32,7 +32,8 @@ final class FailureDetector {
 
     FailureDetector(LeaderClock clock) {
         this.clock = clock;
-        clock.repeat(GAP_PERIOD_MS, () -> gapsMsByHost.values().removeIf(gapsMs -> gapsMs.getMaximum() == 0));
+        clock.schedulePeriodicTask(
+                GAP_PERIOD_MS, () -> gapsMsByHost.values().removeIf(gapsMs -> gapsMs.getMaximum() == 0));
     }
 
     void recordMessage(Session session) {

@@ -71,7 +71,7 @@ final class HostVerifier {
     }
 
     /** The caller has dealt with the end of {@code session}. */
-    void forgetSession(Session session) {
+    void removeSession(Session session) {
         Verification verification = verificationsByHost.get(session.getHost());
         if (verification != null) {
             verification.unanswered.remove(session);

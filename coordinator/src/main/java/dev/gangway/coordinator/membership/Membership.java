@@ -44,7 +44,7 @@ public final class Membership {
         /** A restart that waited for {@link #isAwaitingWorkers} may proceed. */
         void onHostVerified();
 
-        /** This leader hears too few nodes. Returns whether it has asked another coordinator to lead. */
+        /** This leader receives messages from too few nodes. Returns whether it has asked another coordinator to lead. */
         boolean onIsolation();
     }
 
@@ -80,8 +80,8 @@ public final class Membership {
         metadata.getLogNodes().stream()
                 .filter(node -> node.info().alive())
                 .forEach(node -> awaitedNodeIds.add(node.id()));
-        clock.repeat(LeaderClock.TICK_MS, this::detectFailures);
-        clock.repeat(
+        clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
+        clock.schedulePeriodicTask(
                 Session.HEARTBEAT_CHECK_INTERVAL_MS,
                 () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
     }
@@ -153,7 +153,7 @@ public final class Membership {
         }
     }
 
-    public void register(NodeConnection connection, NodeMessage.Registration registration) {
+    public void registerNode(NodeConnection connection, NodeMessage.Registration registration) {
         long nowMs = clock.getTimeMs();
         Session session = registration instanceof NodeMessage.RegisterWorker worker
                 ? new WorkerSession(connection, worker, nowMs)
@@ -169,7 +169,7 @@ public final class Membership {
             removeSession(previous);
         }
         addSession(session);
-        session.send(new CoordinatorMessage.Heartbeat(clock.getWallClockMs(), false));
+        session.sendMessage(new CoordinatorMessage.Heartbeat(clock.getWallClockMs(), false));
         if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
             graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
             if (session.isBusy()) {
@@ -219,7 +219,7 @@ public final class Membership {
         } else {
             logNodes.put(session.getNodeId(), (LogSession) session);
         }
-        session.getConnection().accept(new NodeConnection.Handler() {
+        session.getConnection().acceptRegistration(new NodeConnection.Handler() {
             @Override
             public void onMessage(NodeMessage message) {
                 if (message instanceof NodeMessage.Reconnecting) {
@@ -241,7 +241,7 @@ public final class Membership {
         sessions.remove(session.getNodeId());
         workers.remove(session.getNodeId());
         logNodes.remove(session.getNodeId());
-        hostVerifier.forgetSession(session);
+        hostVerifier.removeSession(session);
     }
 
     private void handleMessage(Session session, NodeMessage message) {
@@ -329,7 +329,7 @@ public final class Membership {
                 .forEach(this::removeSession);
     }
 
-    /** Whether more than half of the nodes would be lost at once, or no node has been heard for a while. */
+    /** Whether more than half of the nodes would be lost at once, or no message has arrived for {@link #GRACE_MS}. */
     private boolean isIsolated(int silentCount, int overdueCount, long nowMs) {
         if (silentCount + overdueCount == 0) {
             return nowMs - lastMessageMs > GRACE_MS

@@ -44,7 +44,7 @@ public final class NodeConnection implements Connection.Listener {
         this.environment = environment;
         this.connection = connection;
         this.registrar = registrar;
-        registrationTimer = environment.loop().schedule(REGISTRATION_TIMEOUT_NS, connection::close);
+        registrationTimer = environment.loop().scheduleTask(REGISTRATION_TIMEOUT_NS, connection::close);
     }
 
     @Override
@@ -56,7 +56,7 @@ public final class NodeConnection implements Connection.Listener {
         if (first && !connection.hasRole(Role.NODE)) {
             throw new MalformedFrameException("the peer's certificate lacks role=" + Role.NODE);
         }
-        NodeMessage message = NodeMessage.CODEC.decode(frame);
+        NodeMessage message = NodeMessage.CODEC.decodeMessage(frame);
         NodeMessageValidator.validateMessage(message, first);
         if (deferredMessages.isEmpty()) {
             dispatchMessage(message);
@@ -88,15 +88,15 @@ public final class NodeConnection implements Connection.Listener {
     }
 
     /** Sends the node to the leader. The node closes the connection; a close here could overtake the message. */
-    public void redirect(@Nullable Address leaderAddress) {
-        send(encode(new CoordinatorMessage.NotLeader(leaderAddress)));
+    public void redirectToLeader(@Nullable Address leaderAddress) {
+        sendFrame(encodeMessage(new CoordinatorMessage.NotLeader(leaderAddress)));
         closeLater();
     }
 
     /** Ignores all further messages. The delay limits the rate at which a refused node tries again. */
     void closeLater() {
         ignoreMessages();
-        environment.loop().schedule(CLOSE_DELAY_NS, connection::close);
+        environment.loop().scheduleTask(CLOSE_DELAY_NS, connection::close);
     }
 
     void ignoreMessages() {
@@ -120,7 +120,7 @@ public final class NodeConnection implements Connection.Listener {
         return true;
     }
 
-    void accept(Handler newHandler) {
+    void acceptRegistration(Handler newHandler) {
         handler = newHandler;
     }
 
@@ -130,16 +130,16 @@ public final class NodeConnection implements Connection.Listener {
         connection.close();
     }
 
-    ByteBuf encode(CoordinatorMessage message) {
-        return CoordinatorMessage.CODEC.encode(environment.network().getAllocator(), message);
+    ByteBuf encodeMessage(CoordinatorMessage message) {
+        return CoordinatorMessage.CODEC.encodeMessage(environment.network().getAllocator(), message);
     }
 
     /** Takes ownership of {@code frame}. A node that does not read loses its connection. */
-    void send(ByteBuf frame) {
-        connection.send(frame);
+    void sendFrame(ByteBuf frame) {
+        connection.sendFrame(frame);
         if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
             connection.close();
-            environment.loop().execute(this::onClose);
+            environment.loop().executeTask(this::onClose);
         }
     }
 }

@@ -39,7 +39,7 @@ public final class NodeRedirector {
 
     public void redirectNode(NodeConnection connection, NodeMessage.Registration registration) {
         if (redirectedNodeIds.isEmpty()) {
-            loop.schedule(RETURN_PERIOD_NS, redirectedNodeIds::clear);
+            loop.scheduleTask(RETURN_PERIOD_NS, redirectedNodeIds::clear);
         }
         boolean returned =
                 redirectedNodeIds.size() < MAX_TRACKED_NODE_COUNT && !redirectedNodeIds.add(registration.nodeId());
@@ -47,7 +47,7 @@ public final class NodeRedirector {
             connection.deferRegistration(registration);
             delayAnswer(connection);
         } else {
-            connection.redirect(leaderAddress.get());
+            connection.redirectToLeader(leaderAddress.get());
         }
     }
 
@@ -57,7 +57,7 @@ public final class NodeRedirector {
         if (leaderAddress.get() == null) {
             delayAnswer(connection);
         } else {
-            connection.redirect(leaderAddress.get());
+            connection.redirectToLeader(leaderAddress.get());
         }
     }
 
@@ -72,7 +72,7 @@ public final class NodeRedirector {
     private void delayAnswer(NodeConnection connection) {
         delayedConnections.add(connection);
         if (delayTimer == null) {
-            delayTimer = loop.schedule(MAX_DELAY_NS, () -> answerDelayedNodes(false));
+            delayTimer = loop.scheduleTask(MAX_DELAY_NS, () -> answerDelayedNodes(false));
         }
     }
 
@@ -83,7 +83,7 @@ public final class NodeRedirector {
         }
         for (NodeConnection connection : delayedConnections) {
             if (!active || !connection.resumeRegistration()) {
-                connection.redirect(leaderAddress.get());
+                connection.redirectToLeader(leaderAddress.get());
             }
         }
         delayedConnections.clear();

@@ -31,7 +31,7 @@ public final class NodeRegistry {
         this.clock = clock;
         this.store = store;
         this.membership = membership;
-        clock.repeat(SWEEP_INTERVAL_MS, this::forgetDeadNodes);
+        clock.schedulePeriodicTask(SWEEP_INTERVAL_MS, this::removeDeadNodes);
     }
 
     public void recordRegistration(Session session) {
@@ -45,7 +45,7 @@ public final class NodeRegistry {
                     worker.getRegistration().slotCount(),
                     previous == null ? NodeMode.ACTIVE : previous.mode());
             if (!current.equals(previous)) {
-                store.propose(List.of(new Change.PutWorker(current)));
+                store.proposeChanges(List.of(new Change.PutWorker(current)));
             }
         } else if (session instanceof LogSession logSession) {
             NodeMessage.RegisterLogNode node = logSession.getRegistration();
@@ -59,13 +59,13 @@ public final class NodeRegistry {
                     node.incarnation(),
                     previous == null ? NodeMode.ACTIVE : previous.mode());
             if (!current.equals(previous)) {
-                store.propose(List.of(new Change.PutLogNode(current)));
+                store.proposeChanges(List.of(new Change.PutLogNode(current)));
             }
         }
     }
 
-    /** Forgets removed nodes that have stopped and hold nothing, and workers that have been dead for a day. */
-    private void forgetDeadNodes() {
+    /** Deletes the records of removed nodes that have stopped and hold nothing, and workers that have been dead for a day. */
+    private void removeDeadNodes() {
         if (membership.isIncomplete()) {
             return;
         }
@@ -92,6 +92,6 @@ public final class NodeRegistry {
                 changes.add(new Change.DeleteNode(node.id()));
             }
         }
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 }

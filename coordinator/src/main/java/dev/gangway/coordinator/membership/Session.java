@@ -35,7 +35,7 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     }
 
     /** Encodes {@code message} once for all {@code sessions}. */
-    public static void broadcast(Collection<? extends Session> sessions, CoordinatorMessage message) {
+    public static void broadcastMessage(Collection<? extends Session> sessions, CoordinatorMessage message) {
         sessions.forEach(Session::markSent);
         sendToAll(sessions, message);
     }
@@ -67,16 +67,16 @@ public abstract sealed class Session permits WorkerSession, LogSession {
             return;
         }
         Session first = sessions.iterator().next();
-        ByteBuf frame = first.connection.encode(message);
+        ByteBuf frame = first.connection.encodeMessage(message);
         for (Session session : sessions) {
-            session.connection.send(frame.retainedDuplicate());
+            session.connection.sendFrame(frame.retainedDuplicate());
         }
         frame.release();
     }
 
-    public final void send(CoordinatorMessage message) {
+    public final void sendMessage(CoordinatorMessage message) {
         markSent();
-        connection.send(connection.encode(message));
+        connection.sendFrame(connection.encodeMessage(message));
     }
 
     public final String getNodeId() {

@@ -88,7 +88,7 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             Job job = metadata.findJob(jobId);
-            metadata.putJob(job == null ? Job.create(jobId, definition, timeMs) : job.replaceDefinition(definition));
+            metadata.putJob(job == null ? Job.createJob(jobId, definition, timeMs) : job.replaceDefinition(definition));
         }
     }
 

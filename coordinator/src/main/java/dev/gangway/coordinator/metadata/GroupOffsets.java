@@ -9,7 +9,7 @@ import java.util.TreeSet;
 /** The committed offsets of one consumer group, ordered by topic id and partition. */
 public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
     /** The offsets of {@code update} replace those of the same partitions. */
-    public GroupOffsets merge(GroupOffsets update) {
+    public GroupOffsets mergeOffsets(GroupOffsets update) {
         Set<ConsumerOffset> merged = new TreeSet<>(
                 Comparator.comparingInt(ConsumerOffset::topicId).thenComparingInt(ConsumerOffset::partition));
         merged.addAll(update.offsets);

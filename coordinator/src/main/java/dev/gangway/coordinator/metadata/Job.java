@@ -58,7 +58,7 @@ public record Job(
      */
     public record History(long groupCount, long restartCount, List<JobStatus.Restart> recentRestarts) {}
 
-    static Job create(long id, JobDefinition definition, long timeMs) {
+    static Job createJob(long id, JobDefinition definition, long timeMs) {
         return new Job(
                 id,
                 timeMs,

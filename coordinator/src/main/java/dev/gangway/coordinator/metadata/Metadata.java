@@ -84,7 +84,7 @@ public final class Metadata {
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
-    boolean apply(Command command) {
+    boolean applyCommand(Command command) {
         if (command.previousId() != lastCommandId) {
             return false;
         }
@@ -311,7 +311,7 @@ public final class Metadata {
     void commitOffsets(GroupOffsets update) {
         GroupOffsets current =
                 consumerGroups.getOrDefault(update.name(), new GroupOffsets(update.name(), 0, List.of()));
-        consumerGroups.put(update.name(), current.merge(update));
+        consumerGroups.put(update.name(), current.mergeOffsets(update));
     }
 
     void deleteConsumerGroup(String name) {

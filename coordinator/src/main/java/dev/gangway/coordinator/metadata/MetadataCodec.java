@@ -30,7 +30,7 @@ final class MetadataCodec {
 
     private MetadataCodec() {}
 
-    static byte[] encode(Record value) {
+    static byte[] encodeValue(Record value) {
         try {
             byte[] body = MAPPER.writeValueAsBytes(value);
             return ByteBuffer.allocate(HEADER_BYTES + body.length)
@@ -43,7 +43,7 @@ final class MetadataCodec {
         }
     }
 
-    static <T extends Record> T decode(byte[] bytes, Class<T> type) {
+    static <T extends Record> T decodeValue(byte[] bytes, Class<T> type) {
         if (bytes.length < HEADER_BYTES) {
             throw new IllegalStateException("metadata record of " + bytes.length + " bytes has no header");
         }

@@ -13,7 +13,7 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
         /** The committed metadata already includes {@code changes}. */
         void onCommit(List<Change> changes);
 
-        void end();
+        void endTerm();
     }
 
     private final MetadataLog log;
@@ -42,9 +42,9 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     }
 
     @Override
-    public void apply(byte[] bytes) {
-        Command command = MetadataCodec.decode(bytes, Command.class);
-        if (!metadata.apply(command) || active == null) {
+    public void applyCommand(byte[] bytes) {
+        Command command = MetadataCodec.decodeValue(bytes, Command.class);
+        if (!metadata.applyCommand(command) || active == null) {
             return;
         }
         Runnable callback = active.store().acknowledgeCommand(command.id());
@@ -59,12 +59,12 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
 
     @Override
     public byte[] takeSnapshot() {
-        return MetadataCodec.encode(metadata.toSnapshot());
+        return MetadataCodec.encodeValue(metadata.toSnapshot());
     }
 
     @Override
     public void restoreSnapshot(byte[] snapshot) {
-        metadata = new Metadata(MetadataCodec.decode(snapshot, Snapshot.class));
+        metadata = new Metadata(MetadataCodec.decodeValue(snapshot, Snapshot.class));
         replaceTerm(active != null);
     }
 
@@ -76,7 +76,7 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
 
     private void replaceTerm(boolean leading) {
         if (active != null) {
-            active.term().end();
+            active.term().endTerm();
             active = null;
         }
         if (leading) {

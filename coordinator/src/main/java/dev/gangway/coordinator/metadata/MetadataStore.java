@@ -48,18 +48,18 @@ public final class MetadataStore {
         return new Transaction(proposed);
     }
 
-    public void propose(List<Change> changes) {
+    public void proposeChanges(List<Change> changes) {
         if (!changes.isEmpty()) {
-            propose(changes, () -> {});
+            proposeChanges(changes, () -> {});
         }
     }
 
     /** Proposes {@code changes} as one command. {@code onCommit} never runs if the term ends first. */
-    public void propose(List<Change> changes, Runnable onCommit) {
+    public void proposeChanges(List<Change> changes, Runnable onCommit) {
         Command command = new Command(random.nextLong(), proposed.getLastCommandId(), changes);
-        proposed.apply(command);
+        proposed.applyCommand(command);
         pendingCommands.add(new PendingCommand(command.id(), onCommit));
-        log.append(MetadataCodec.encode(command));
+        log.appendCommand(MetadataCodec.encodeValue(command));
     }
 
     /** Returns the callback of a command that has just been committed, or null if another term proposed it. */

@@ -5,6 +5,6 @@ public enum NodeMode {
     ACTIVE,
     /** Gets no tasks and leads no shards. */
     DRAINED,
-    /** Drained, holds no replicas, and is forgotten once it has stopped. */
+    /** Drained, holds no replicas, and is deleted from the metadata once it has stopped. */
     REMOVED
 }

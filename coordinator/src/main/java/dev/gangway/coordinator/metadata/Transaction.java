@@ -17,7 +17,7 @@ public final class Transaction {
         return metadata;
     }
 
-    public void add(Change change) {
+    public void addChange(Change change) {
         change.applyTo(metadata);
         changes.add(change);
     }

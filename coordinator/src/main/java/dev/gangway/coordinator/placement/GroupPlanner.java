@@ -42,17 +42,17 @@ public final class GroupPlanner {
     }
 
     /**
-     * Returns the new group of each job with a positive entry in {@code parallelisms}. A job with 0 gives up its slots,
+     * Returns the new group of each job with a positive entry in {@code parallelisms}. A job with 0 releases its slots,
      * and a job with no entry keeps them.
      */
     public static Map<Long, TaskGroup> planGroups(
             Collection<WorkerSlots> workers, Collection<Job> jobs, Map<Long, Integer> parallelisms, Goal goal) {
-        return new GroupPlanner(workers, goal).plan(jobs, parallelisms);
+        return new GroupPlanner(workers, goal).placeJobs(jobs, parallelisms);
     }
 
     private record Draft(Job job, int parallelism, TaskLayout layout) {}
 
-    private Map<Long, TaskGroup> plan(Collection<Job> jobs, Map<Long, Integer> parallelisms) {
+    private Map<Long, TaskGroup> placeJobs(Collection<Job> jobs, Map<Long, Integer> parallelisms) {
         List<Draft> drafts = new ArrayList<>();
         for (Job job : jobs) {
             Integer parallelism = parallelisms.get(job.id());

@@ -18,24 +18,24 @@ public final class JobTransitions {
 
     /** Begins an attempt with no tasks. A job that ends also loses its changelogs. */
     public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
-        transaction.add(new Change.BeginAttempt(job.id(), state, reason, null, null));
+        transaction.addChange(new Change.BeginAttempt(job.id(), state, reason, null, null));
         if (state.hasEnded()) {
             job.definition()
                     .stages()
-                    .forEach(stage -> transaction.add(new Change.DeleteTopic(stage.changelogTopicId())));
-            forgetEndedJobs(transaction, job.id());
+                    .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+            removeEndedJobs(transaction, job.id());
         }
     }
 
     /** An ended job stays while it has an output topic, whose shards need its last commit. */
-    private static void forgetEndedJobs(Transaction transaction, long keptJobId) {
+    private static void removeEndedJobs(Transaction transaction, long keptJobId) {
         Metadata metadata = transaction.getMetadata();
         Set<Long> writerIds = metadata.getTopics().stream().map(Topic::jobId).collect(Collectors.toSet());
         List<Job> unused = metadata.getJobs().stream()
                 .filter(job -> job.state().hasEnded() && job.id() != keptJobId && !writerIds.contains(job.id()))
                 .toList();
         for (Job job : unused.subList(0, Math.max(0, unused.size() - MAX_ENDED_JOBS))) {
-            transaction.add(new Change.DeleteJob(job.id()));
+            transaction.addChange(new Change.DeleteJob(job.id()));
         }
     }
 }

@@ -67,7 +67,7 @@ public final class MovePlanner {
         this.membership = membership;
         this.executor = executor;
         pool = new WorkerPool(membership);
-        clock.repeat(CHECK_INTERVAL_MS, this::planMoves);
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::planMoves);
         clock.scheduleMs(ORPHAN_DELAY_MS, this::endOrphanedPreloads);
     }
 
@@ -198,7 +198,7 @@ public final class MovePlanner {
             Scheduler.Trigger trigger = describeMove(requireNonNull(job.findActiveGroup()), move.getTarget(), workers);
             changes.add(Scheduler.buildAttempt(job, move.getTarget(), trigger, clock.getWallClockMs()));
         });
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 
     private Scheduler.Trigger describeMove(TaskGroup current, TaskGroup target, List<WorkerSlots> workers) {
@@ -246,7 +246,7 @@ public final class MovePlanner {
         Execution execution = executor.findExecution(job);
         if (execution != null && execution.getFailure() == null) {
             AttemptDriver driver = execution.getDriver();
-            Session.broadcast(
+            Session.broadcastMessage(
                     driver.listSessions().stream().filter(selection).toList(),
                     new CoordinatorMessage.Preload(0, driver.buildCurrentDeployment(), List.of()));
         }

@@ -80,7 +80,7 @@ final class PlannedMove {
             List<PreloadedKeyGroup> keyGroups = keyGroupsByWorker.get(session.getNodeId());
             if (keyGroups != null) {
                 session.getHeldAttempts().put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
-                session.send(new CoordinatorMessage.Preload(preloadId, deployment, keyGroups));
+                session.sendMessage(new CoordinatorMessage.Preload(preloadId, deployment, keyGroups));
             }
         }
     }

@@ -53,14 +53,14 @@ public final class Scheduler {
         this.membership = membership;
         this.executor = executor;
         pool = new WorkerPool(membership);
-        clock.repeat(CHECK_INTERVAL_MS, this::scheduleJobs);
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
 
     /** Adds the next attempt of a job that needs slots, and shrinks the later jobs whose slots it takes. */
     public void deployJob(Transaction transaction, long jobId, Trigger trigger) {
         Metadata metadata = transaction.getMetadata();
         reassignSlots(metadata, pool.listUsableWorkers(metadata), Map.of(jobId, trigger), GroupPlanner.Goal.BALANCE)
-                .forEach(transaction::add);
+                .forEach(transaction::addChange);
     }
 
     /** Proposes whatever is due. */
@@ -90,7 +90,7 @@ public final class Scheduler {
             }
         }
         if (!triggers.isEmpty()) {
-            store.propose(reassignSlots(metadata, workers, triggers, GroupPlanner.Goal.FAST_RESTORE));
+            store.proposeChanges(reassignSlots(metadata, workers, triggers, GroupPlanner.Goal.FAST_RESTORE));
         }
     }
 
@@ -109,7 +109,7 @@ public final class Scheduler {
         LOG.info("Job {} is {}: {}", job.spec().name(), state, reason);
         Transaction transaction = store.beginTransaction();
         JobTransitions.stopJob(transaction, job, state, reason);
-        store.propose(transaction.getChanges());
+        store.proposeChanges(transaction.getChanges());
     }
 
     private @Nullable AttemptFailure findFailure(Job job) {

@@ -28,7 +28,7 @@ public final class SpareWarmer {
     }
 
     public void start(LeaderClock clock) {
-        clock.repeat(
+        clock.schedulePeriodicTask(
                 INTERVAL_MS,
                 () -> store.getCommitted().getJobs().stream()
                         .filter(job -> job.state() == JobState.RUNNING)
@@ -43,7 +43,8 @@ public final class SpareWarmer {
         instructedSessions.retainAll(new HashSet<>(membership.getWorkers()));
         for (WorkerSession session : membership.getWorkers()) {
             if (session.isAlive() && session.getHeldAttempts().isEmpty() && instructedSessions.add(session)) {
-                session.send(new CoordinatorMessage.WarmUp(execution.getDriver().buildCurrentDeployment()));
+                session.sendMessage(
+                        new CoordinatorMessage.WarmUp(execution.getDriver().buildCurrentDeployment()));
                 return;
             }
         }

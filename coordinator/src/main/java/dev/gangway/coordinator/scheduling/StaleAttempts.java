@@ -33,11 +33,11 @@ final class StaleAttempts {
             if (job != null && job.state() == JobState.WAITING_FOR_SLOTS) {
                 if (!held.stopped()) {
                     heldAttempts.put(attempt, new HeldAttempt(job.id(), true));
-                    session.send(new CoordinatorMessage.Abort(attempt, true));
+                    session.sendMessage(new CoordinatorMessage.Abort(attempt, true));
                 }
             } else if (job == null || !needsWorker.test(job)) {
                 heldAttempts.remove(attempt);
-                session.send(new CoordinatorMessage.Abort(attempt, false));
+                session.sendMessage(new CoordinatorMessage.Abort(attempt, false));
             }
         }
     }

@@ -43,7 +43,7 @@ public final class ReplicaRebuilder {
     }
 
     public void start() {
-        clock.repeat(CHECK_INTERVAL_MS, this::superviseReplicas);
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseReplicas);
     }
 
     private void superviseReplicas() {
@@ -52,7 +52,7 @@ public final class ReplicaRebuilder {
             ShardInfo next = health.isServing(shard) ? findNextChange(shard) : null;
             if (next != null) {
                 LOG.info("Shard {} changes its replicas from {} to {}", shard.id(), shard.replicas(), next.replicas());
-                store.propose(List.of(new Change.PutShard(next)));
+                store.proposeChanges(List.of(new Change.PutShard(next)));
             }
         }
     }

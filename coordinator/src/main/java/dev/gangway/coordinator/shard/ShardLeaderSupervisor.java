@@ -68,11 +68,11 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
-        clock.repeat(CHECK_INTERVAL_MS, () -> {
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, () -> {
             excludeSlowLeaders();
             superviseLeaders();
         });
-        clock.repeat(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
+        clock.schedulePeriodicTask(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
     }
 
     /** Proposes, as one command, the changes of log node liveness and the appointments that are due. */
@@ -97,7 +97,7 @@ public final class ShardLeaderSupervisor {
                 changes.add(new Change.PutShard(next));
             }
         }
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 
     private void excludeSlowLeaders() {
@@ -138,9 +138,9 @@ public final class ShardLeaderSupervisor {
         } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
             // Only an outlier is replaced: its successor has not been slow during the stall.
             boolean electionHangs = !serving && idleMs >= MAX_ELECTION_TIMEOUT_MS;
-            long quietSinceMs = clock.getTimeMs() - STALLED_OPERATION_MS - (STALL_TIMEOUT_MS << times.stallCount);
+            long healthySinceMs = clock.getTimeMs() - STALLED_OPERATION_MS - (STALL_TIMEOUT_MS << times.stallCount);
             List<LogSession> successors = listLiveReplicas(
-                    shard, healthyFollower.and(replica -> electionHangs || replica.getLastSlowMs() <= quietSinceMs));
+                    shard, healthyFollower.and(replica -> electionHangs || replica.getLastSlowMs() <= healthySinceMs));
             if (!successors.isEmpty()) {
                 recordStall(shard, times);
             }
@@ -192,7 +192,7 @@ public final class ShardLeaderSupervisor {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
             }
         }
-        store.propose(changes);
+        store.proposeChanges(changes);
     }
 
     private ShardInfo appointLeader(ShardInfo shard, LogSession leader) {

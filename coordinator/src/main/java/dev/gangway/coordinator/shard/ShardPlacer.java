@@ -115,7 +115,7 @@ public final class ShardPlacer {
                 .min(Comparator.comparing(LogNodeRecord::mode))
                 .orElseThrow();
         int shardId = transaction.getMetadata().getNextShardId();
-        transaction.add(new Change.PutShard(new ShardInfo(
+        transaction.addChange(new Change.PutShard(new ShardInfo(
                 shardId,
                 kind,
                 jobId,

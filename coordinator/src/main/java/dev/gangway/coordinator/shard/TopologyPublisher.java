@@ -35,7 +35,7 @@ public final class TopologyPublisher {
         this.store = store;
         this.membership = membership;
         this.restoreWatermarks = restoreWatermarks;
-        clock.repeat(PIN_INTERVAL_MS, () -> sendAssignment(membership.getLogNodes()));
+        clock.schedulePeriodicTask(PIN_INTERVAL_MS, () -> sendAssignment(membership.getLogNodes()));
     }
 
     /** Log nodes come first, since their fences are on the critical path of a restart. */
@@ -54,12 +54,13 @@ public final class TopologyPublisher {
     }
 
     public void publishCommit(Job job) {
-        Session.broadcast(selectRecorded(membership.getLogNodes()), new CoordinatorMessage.Committed(job.toCommit()));
+        Session.broadcastMessage(
+                selectRecorded(membership.getLogNodes()), new CoordinatorMessage.Committed(job.toCommit()));
     }
 
     private void sendTopology(Collection<? extends Session> workers) {
         if (store.getCommitted().getClusterId() != null) {
-            Session.broadcast(workers, new CoordinatorMessage.Topology(buildTopology()));
+            Session.broadcastMessage(workers, new CoordinatorMessage.Topology(buildTopology()));
         }
     }
 
@@ -74,7 +75,7 @@ public final class TopologyPublisher {
             commits.add(job.toCommit());
             pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
         }
-        Session.broadcast(recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins));
+        Session.broadcastMessage(recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins));
     }
 
     /**

@@ -30,7 +30,7 @@ public final class KafkaRequestHandler {
 
     private static final long MAX_OFFSET_BYTES = 32 << 20;
     private static final int BYTES_PER_OFFSET = 48;
-    /** At a limit, groups that have not committed for this long make room. */
+    /** At a limit, groups that have not committed for this long are evicted. */
     private static final long GROUP_RETENTION_MS = TimeUnit.DAYS.toMillis(7);
 
     private final LeaderClock clock;
@@ -44,31 +44,32 @@ public final class KafkaRequestHandler {
     /** Ignores messages that are not requests. */
     public void handleMessage(LogSession session, NodeMessage message) {
         if (message instanceof NodeMessage.CreateTopic request) {
-            execute(session, request.requestId(), () -> createTopic(request));
+            executeRequest(session, request.requestId(), () -> createTopic(request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
-            execute(session, request.requestId(), () -> deleteTopic(request));
+            executeRequest(session, request.requestId(), () -> deleteTopic(request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
-            execute(session, request.requestId(), () -> commitOffsets(request));
+            executeRequest(session, request.requestId(), () -> commitOffsets(request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
-            execute(session, request.requestId(), List::of, () -> fetchOffsets(request));
+            executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request));
         } else if (message instanceof NodeMessage.StoreMembership request) {
-            execute(
+            executeRequest(
                     session,
                     request.requestId(),
                     () -> List.of(new Change.PutGroupMembership(request.consumerGroup(), request.membership())));
         }
     }
 
-    private void execute(LogSession session, long requestId, Supplier<List<Change>> decision) {
-        execute(session, requestId, decision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
+    private void executeRequest(LogSession session, long requestId, Supplier<List<Change>> decision) {
+        executeRequest(session, requestId, decision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
     }
 
-    private void execute(LogSession session, long requestId, Supplier<List<Change>> decision, Supplier<Reply> result) {
+    private void executeRequest(
+            LogSession session, long requestId, Supplier<List<Change>> decision, Supplier<Reply> result) {
         try {
             if (store.isBacklogged()) {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
-            store.propose(decision.get(), () -> session.send(result.get()));
+            store.proposeChanges(decision.get(), () -> session.sendMessage(result.get()));
         } catch (AdminException e) {
             Reply.Status status =
                     switch (e.getError().kind()) {
@@ -77,7 +78,7 @@ public final class KafkaRequestHandler {
                         case UNAVAILABLE, NOT_LEADER -> Reply.Status.UNAVAILABLE;
                         case INVALID, REFUSED_FOR_SLOTS, JOB_FAILED -> Reply.Status.INVALID;
                     };
-            session.send(new Reply(requestId, status, e.getError().message(), List.of()));
+            session.sendMessage(new Reply(requestId, status, e.getError().message(), List.of()));
         }
     }
 
@@ -120,7 +121,7 @@ public final class KafkaRequestHandler {
         GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
         List<Change> changes = new ArrayList<>();
         GroupOffsets current = store.getProposed().findConsumerGroup(update.name());
-        if (current == null || estimateBytes(current.merge(update)) > estimateBytes(current)) {
+        if (current == null || estimateBytes(current.mergeOffsets(update)) > estimateBytes(current)) {
             changes.addAll(expireGroups(update, current == null));
         }
         changes.add(new Change.CommitOffsets(update));

@@ -62,7 +62,7 @@ public final class TopicOperations {
         int topicId = transaction.getMetadata().getNextTopicId();
         TopicInfo info = new TopicInfo(
                 topicId, name, kind, partitionCount, shardIds, Topic.DEFAULT_RETENTION_MS, TopicInfo.DISK_SHARE);
-        transaction.add(new Change.PutTopic(new Topic(info, jobId, schema)));
+        transaction.addChange(new Change.PutTopic(new Topic(info, jobId, schema)));
         return topicId;
     }
 
@@ -81,7 +81,7 @@ public final class TopicOperations {
                         "topic " + name + " is in use by job " + job.spec().name() + "; cancel the job first");
             }
         }
-        transaction.add(new Change.DeleteTopic(topicId));
+        transaction.addChange(new Change.DeleteTopic(topicId));
     }
 
     public static Topic requireTopic(Metadata metadata, String name) {
@@ -124,7 +124,8 @@ public final class TopicOperations {
                 old.shardIds(),
                 retentionMs == null ? old.retentionMs() : retentionMs,
                 retentionBytes == null ? old.retentionBytes() : retentionBytes);
-        transaction.add(new Change.PutTopic(new Topic(info, topic.jobId(), schema == null ? topic.schema() : schema)));
+        transaction.addChange(
+                new Change.PutTopic(new Topic(info, topic.jobId(), schema == null ? topic.schema() : schema)));
     }
 
     private static void validateSchema(TopicInfo topic, TopicSchema schema) {

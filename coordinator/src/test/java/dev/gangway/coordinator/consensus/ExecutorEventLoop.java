@@ -29,7 +29,7 @@ final class ExecutorEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
-    public void execute(Runnable task) {
+    public void executeTask(Runnable task) {
         thread.execute(() -> {
             try {
                 task.run();
@@ -40,8 +40,8 @@ final class ExecutorEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
-    public Timer schedule(long delayNs, Runnable task) {
-        var future = thread.schedule(() -> execute(task), delayNs, TimeUnit.NANOSECONDS);
+    public Timer scheduleTask(long delayNs, Runnable task) {
+        var future = thread.schedule(() -> executeTask(task), delayNs, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }
 
@@ -50,7 +50,7 @@ final class ExecutorEventLoop implements EventLoop, AutoCloseable {
         return new Random(0);
     }
 
-    <T> T call(Supplier<T> task) {
+    <T> T callOnLoop(Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, thread).join();
     }
 

@@ -82,7 +82,7 @@ class RatisMetadataLogTest {
         }
     }
 
-    /** The case in which plain Raft loses commits: one holder is down, and the other has forgotten them. */
+    /** The case in which plain Raft loses commits: one holder is down, and the other has lost them. */
     @ParameterizedTest
     @EnumSource(names = {"EMPTY", "OLD"})
     void replicasThatLackCommitsWaitForTheOneThatHasThem(DiskState diskState) throws IOException {

@@ -58,10 +58,10 @@ final class RecoveryModel {
 
         Node(ConsensusConfig config) {
             this.config = config;
-            restart();
+            restartNode();
         }
 
-        void restart() {
+        void restartNode() {
             if (runningLog != null
                     && runningLog.position().term() > 0
                     && (voter || runningLog.position().compareTo(storedLog.position()) > 0)) {
@@ -142,7 +142,7 @@ final class RecoveryModel {
             node.pausedUntilNs = nowNs + TimeUnit.MILLISECONDS.toNanos(random.nextInt(1500));
             return;
         }
-        node.restart();
+        node.restartNode();
         if (nodes.indexOf(node) >= majority && random.nextBoolean()) {
             Disk disk = node.earlierDisks.get(random.nextInt(node.earlierDisks.size()));
             node.storedLog = disk.log();
@@ -168,9 +168,9 @@ final class RecoveryModel {
         node.decision = null;
         if (decision == null) {
             List<String> voters = node.group == null ? List.of() : groups.get(node.group).voters;
-            node.decision = node.policy.decide(node.getStatus(), voters, node.observations.values(), nowNs);
+            node.decision = node.policy.decideRecovery(node.getStatus(), voters, node.observations.values(), nowNs);
         } else if (decision instanceof RecoveryPolicy.Decision.Retire) {
-            node.restart();
+            node.restartNode();
         } else if (decision instanceof RecoveryPolicy.Decision.Join join) {
             node.enterGroup(join.group(), List.of());
         } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
@@ -183,7 +183,7 @@ final class RecoveryModel {
                             && accept.group().equals(source.group))) {
                 node.enterGroup(accept.group(), groups.get(accept.group()).initialValues);
             } else {
-                node.restart();
+                node.restartNode();
             }
         }
     }

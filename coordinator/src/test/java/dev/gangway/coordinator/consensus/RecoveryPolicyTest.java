@@ -20,10 +20,10 @@ class RecoveryPolicyTest {
         RecoveryPolicy policy = new RecoveryPolicy(
                 new ConsensusConfig("a", Map.of("a", address, "b", address, "c", address), Path.of("unused"), null));
         long laterNs = RecoveryPolicy.STALLED_JOIN_TIMEOUT_NS;
-        policy.decide(createStatus("a@1", role, 7), List.of(), observeLeader(0), 0);
+        policy.decideRecovery(createStatus("a@1", role, 7), List.of(), observeLeader(0), 0);
 
-        RecoveryPolicy.Decision decision =
-                policy.decide(createStatus("a@1", role, laterIndex), List.of(), observeLeader(laterNs), laterNs);
+        RecoveryPolicy.Decision decision = policy.decideRecovery(
+                createStatus("a@1", role, laterIndex), List.of(), observeLeader(laterNs), laterNs);
 
         assertThat(decision instanceof RecoveryPolicy.Decision.Retire).isEqualTo(expectRetirement);
     }

@@ -23,14 +23,14 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
     }
 
     void start() {
-        loop.call(() -> {
+        loop.callOnLoop(() -> {
             log.start(this);
             return null;
         });
     }
 
     @Override
-    public void apply(byte[] command) {
+    public void applyCommand(byte[] command) {
         values.add(ByteBuffer.wrap(command).getLong());
     }
 
@@ -58,24 +58,24 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
 
     /** If this replica leads, proposes the numbers from the size of its state up to {@code endValue}. */
     void proposeUpTo(int endValue) {
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             for (long value = values.size(); leading && value < endValue; value++) {
-                log.append(ByteBuffer.allocate(200).putLong(value).array());
+                log.appendCommand(ByteBuffer.allocate(200).putLong(value).array());
             }
         });
     }
 
     /** If this replica leads, proposes the number 0. */
     void proposeZero() {
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             if (leading) {
-                log.append(new byte[Long.BYTES]);
+                log.appendCommand(new byte[Long.BYTES]);
             }
         });
     }
 
     List<Long> getValues() {
-        return loop.call(() -> List.copyOf(values));
+        return loop.callOnLoop(() -> List.copyOf(values));
     }
 
     String getNodeId() {

@@ -16,7 +16,7 @@ final class EpochPacerTest {
     }
 
     @Test
-    void givesACrowdedHostLongerEpochs() {
+    void lengthensEpochsOnAnOversubscribedHost() {
         assertThat(new EpochPacer(listHosts(150, 150), 0).getIntervalMs()).isEqualTo(45);
     }
 

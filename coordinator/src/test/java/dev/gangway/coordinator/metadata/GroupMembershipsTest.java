@@ -20,8 +20,8 @@ class GroupMembershipsTest {
         for (int index = GroupMemberships.MAX_GROUP_COUNT; index > 0; index--) {
             metadata.putGroupMembership("group-" + index, MEMBERSHIP);
         }
-        Metadata restored =
-                new Metadata(MetadataCodec.decode(MetadataCodec.encode(metadata.toSnapshot()), Snapshot.class));
+        Metadata restored = new Metadata(
+                MetadataCodec.decodeValue(MetadataCodec.encodeValue(metadata.toSnapshot()), Snapshot.class));
         restored.putGroupMembership("new", MEMBERSHIP);
         assertThat(restored.findGroupMembership("group-" + GroupMemberships.MAX_GROUP_COUNT))
                 .isNull();
@@ -31,7 +31,7 @@ class GroupMembershipsTest {
     }
 
     @Test
-    void forgetsAGroupWithoutMembers() {
+    void removesAGroupWithoutMembers() {
         metadata.putGroupMembership("group", MEMBERSHIP);
         metadata.putGroupMembership("group", new GroupMembership(8, "consumer", "range", List.of()));
         assertThat(metadata.findGroupMembership("group")).isNull();

@@ -27,7 +27,7 @@ class MetadataStateMachineTest {
                     public void onCommit(List<Change> changes) {}
 
                     @Override
-                    public void end() {}
+                    public void endTerm() {}
                 };
             });
 
@@ -36,7 +36,7 @@ class MetadataStateMachineTest {
         public void start(StateMachine machine) {}
 
         @Override
-        public void append(byte[] command) {
+        public void appendCommand(byte[] command) {
             appended.add(command);
         }
 
@@ -54,8 +54,8 @@ class MetadataStateMachineTest {
         }
     }
 
-    private byte[] propose(Change... changes) {
-        terms.get(terms.size() - 1).propose(List.of(changes));
+    private byte[] proposeChanges(Change... changes) {
+        terms.get(terms.size() - 1).proposeChanges(List.of(changes));
         return appended.get(appended.size() - 1);
     }
 
@@ -80,32 +80,32 @@ class MetadataStateMachineTest {
         stateMachine.onLeadershipChange(true, "coordinator");
         JobDefinition job =
                 new JobDefinition(JobSpecs.createSpec("job", 1), 1, 1, 2, List.of(), 2, List.of(), List.of());
-        stateMachine.apply(propose(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
+        stateMachine.applyCommand(proposeChanges(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
     }
 
     @Test
     void commitOfAReplacedAttemptIsIgnored() {
-        stateMachine.apply(propose(createAttempt()));
-        stateMachine.apply(propose(createCommit(1, 6)));
+        stateMachine.applyCommand(proposeChanges(createAttempt()));
+        stateMachine.applyCommand(proposeChanges(createCommit(1, 6)));
         assertThat(getCommitted().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 2, 5, 5));
     }
 
     @Test
     void delayedCommandOfAnEarlierTermIsIgnoredAfterALaterDecision() {
-        byte[] delayed = propose(createCommit(1, 6));
+        byte[] delayed = proposeChanges(createCommit(1, 6));
         stateMachine.onLeadershipChange(true, "coordinator");
-        stateMachine.apply(propose(new Change.RecordRequest("later")));
-        stateMachine.apply(delayed);
+        stateMachine.applyCommand(proposeChanges(new Change.RecordRequest("later")));
+        stateMachine.applyCommand(delayed);
         assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
     }
 
     @Test
     void delayedCommandThatComesFirstInvalidatesTheNewTermsDecisions() {
-        byte[] delayed = propose(createCommit(1, 6));
+        byte[] delayed = proposeChanges(createCommit(1, 6));
         stateMachine.onLeadershipChange(true, "coordinator");
-        byte[] restart = propose(createAttempt());
-        stateMachine.apply(delayed);
-        stateMachine.apply(restart);
+        byte[] restart = proposeChanges(createAttempt());
+        stateMachine.applyCommand(delayed);
+        stateMachine.applyCommand(restart);
         assertThat(terms).hasSize(3);
         assertThat(terms.get(2).getProposed().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 1, 0, 6));
     }
@@ -113,7 +113,7 @@ class MetadataStateMachineTest {
     @Test
     void snapshotRestoresTheSameStateAndRefusesDamage() {
         byte[] snapshot = stateMachine.takeSnapshot();
-        stateMachine.apply(propose(createCommit(1, 9)));
+        stateMachine.applyCommand(proposeChanges(createCommit(1, 9)));
         stateMachine.restoreSnapshot(snapshot);
         assertThat(stateMachine.takeSnapshot()).isEqualTo(snapshot);
 
@@ -126,7 +126,7 @@ class MetadataStateMachineTest {
     @Test
     void snapshotWithoutAFieldIsRefusedByName() {
         record IncompleteSnapshot(String clusterId) {}
-        byte[] snapshot = MetadataCodec.encode(new IncompleteSnapshot("cluster"));
+        byte[] snapshot = MetadataCodec.encodeValue(new IncompleteSnapshot("cluster"));
         assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContainingAll("another release", "lastCommandId");

@@ -48,29 +48,29 @@ public final class KafkaEndpoint {
         fetchHandler = new FetchHandler(service, views, loop, responses);
 
         ApiTable apis = new ApiTable();
-        apis.add(ApiKeys.PRODUCE, 8, produceHandler::handleProduce);
-        apis.add(ApiKeys.INIT_PRODUCER_ID, 1, produceHandler::handleInitProducerId);
-        apis.add(ApiKeys.FETCH, 11, fetchHandler::handleFetch);
-        apis.add(ApiKeys.LIST_OFFSETS, 5, new ListOffsetsHandler(service, views)::handleListOffsets);
-        apis.add(ApiKeys.METADATA, 8, new MetadataHandler(views)::handleMetadata);
-        apis.add(ApiKeys.CREATE_TOPICS, 4, topicAdminHandler::handleCreateTopics);
-        apis.add(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
-        apis.add(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
-        apis.add(ApiKeys.DESCRIBE_CONFIGS, 2, new ConfigHandler(views)::handleDescribeConfigs);
-        apis.add(ApiKeys.FIND_COORDINATOR, 2, membershipHandler::handleFindCoordinator);
-        apis.add(ApiKeys.JOIN_GROUP, 4, membershipHandler::handleJoinGroup);
-        apis.add(ApiKeys.SYNC_GROUP, 2, membershipHandler::handleSyncGroup);
-        apis.add(ApiKeys.HEARTBEAT, 2, membershipHandler::handleHeartbeat);
-        apis.add(ApiKeys.LEAVE_GROUP, 2, membershipHandler::handleLeaveGroup);
-        apis.add(ApiKeys.DESCRIBE_GROUPS, 4, membershipHandler::handleDescribeGroups);
-        apis.add(ApiKeys.OFFSET_COMMIT, 6, offsetHandler::handleOffsetCommit);
-        apis.add(ApiKeys.OFFSET_FETCH, 5, offsetHandler::handleOffsetFetch);
+        apis.addHandler(ApiKeys.PRODUCE, 8, produceHandler::handleProduce);
+        apis.addHandler(ApiKeys.INIT_PRODUCER_ID, 1, produceHandler::handleInitProducerId);
+        apis.addHandler(ApiKeys.FETCH, 11, fetchHandler::handleFetch);
+        apis.addHandler(ApiKeys.LIST_OFFSETS, 5, new ListOffsetsHandler(service, views)::handleListOffsets);
+        apis.addHandler(ApiKeys.METADATA, 8, new MetadataHandler(views)::handleMetadata);
+        apis.addHandler(ApiKeys.CREATE_TOPICS, 4, topicAdminHandler::handleCreateTopics);
+        apis.addHandler(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
+        apis.addHandler(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
+        apis.addHandler(ApiKeys.DESCRIBE_CONFIGS, 2, new ConfigHandler(views)::handleDescribeConfigs);
+        apis.addHandler(ApiKeys.FIND_COORDINATOR, 2, membershipHandler::handleFindCoordinator);
+        apis.addHandler(ApiKeys.JOIN_GROUP, 4, membershipHandler::handleJoinGroup);
+        apis.addHandler(ApiKeys.SYNC_GROUP, 2, membershipHandler::handleSyncGroup);
+        apis.addHandler(ApiKeys.HEARTBEAT, 2, membershipHandler::handleHeartbeat);
+        apis.addHandler(ApiKeys.LEAVE_GROUP, 2, membershipHandler::handleLeaveGroup);
+        apis.addHandler(ApiKeys.DESCRIBE_GROUPS, 4, membershipHandler::handleDescribeGroups);
+        apis.addHandler(ApiKeys.OFFSET_COMMIT, 6, offsetHandler::handleOffsetCommit);
+        apis.addHandler(ApiKeys.OFFSET_FETCH, 5, offsetHandler::handleOffsetFetch);
         server = new KafkaServer(environment, apis, service, responses);
     }
 
     /** Call on the event loop. */
     public void start() {
         service.setShardListener(fetchHandler::onShardChanged);
-        server.listen(listenAddress);
+        server.startListener(listenAddress);
     }
 }

@@ -15,7 +15,7 @@ record BatchRun(int slot, long[] fields, int batchCount) {
     private static final int FIELD_COUNT = 4;
 
     /** Stores {@code batch} at {@code index}, and returns {@code fields} or a larger copy. */
-    static long[] append(long[] fields, int index, StoredBatch batch) {
+    static long[] appendBatch(long[] fields, int index, StoredBatch batch) {
         int start = index * FIELD_COUNT;
         long[] result = start < fields.length ? fields : Arrays.copyOf(fields, Math.max(16 * FIELD_COUNT, start * 2));
         result[start] = batch.position();
@@ -29,7 +29,7 @@ record BatchRun(int slot, long[] fields, int batchCount) {
         return batchCount * FIELD_COUNT < fields.length / 8;
     }
 
-    BatchRun copy() {
+    BatchRun copyRun() {
         return new BatchRun(slot, Arrays.copyOf(fields, batchCount * FIELD_COUNT), batchCount);
     }
 
@@ -38,14 +38,14 @@ record BatchRun(int slot, long[] fields, int batchCount) {
     }
 
     /** Returns null if the checksum is wrong. */
-    static @Nullable BatchRun read(ByteBuf input, int slot, int batchCount) {
+    static @Nullable BatchRun readFrom(ByteBuf input, int slot, int batchCount) {
         long[] fields = new long[batchCount * FIELD_COUNT];
         int crc = Envelope.computeCrc(input, input.readerIndex(), fields.length * Long.BYTES);
         input.readSlice(fields.length * Long.BYTES).nioBuffer().asLongBuffer().get(fields);
         return crc == input.readInt() ? new BatchRun(slot, fields, batchCount) : null;
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         if (batchCount == 0) {
             return;
         }

@@ -14,11 +14,11 @@ public final class IndexRebuilder {
     /** Consumes validated entries that continue the segment. */
     public void addEntries(ByteBuf entries) {
         while (entries.isReadable()) {
-            EntryEffect effect = state.apply(Entries.readEntry(entries));
+            EntryEffect effect = state.applyEntry(Entries.readEntry(entries));
             if (segment == null) {
                 segment = effect.newSegment();
             }
-            Objects.requireNonNull(segment).add(effect);
+            Objects.requireNonNull(segment).addEffect(effect);
         }
     }
 

@@ -91,7 +91,7 @@ public final class JobProgress {
         return decidedBatches;
     }
 
-    static JobProgress read(ByteBuf input) {
+    static JobProgress readFrom(ByteBuf input) {
         JobProgress progress = new JobProgress();
         progress.attempt = input.readLong();
         progress.committedEpoch = input.readLong();
@@ -100,12 +100,12 @@ public final class JobProgress {
             progress.nextSequenceByMember.put(input.readInt(), input.readLong());
         }
         for (int batchCount = input.readInt(); batchCount > 0; batchCount--) {
-            progress.addBatch(input.readLong(), StoredBatch.read(input));
+            progress.addBatch(input.readLong(), StoredBatch.readFrom(input));
         }
         return progress;
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         output.writeLong(attempt)
                 .writeLong(committedEpoch)
                 .writeBoolean(dataLost)
@@ -114,7 +114,7 @@ public final class JobProgress {
                 (member, sequence) -> output.writeInt(member).writeLong(sequence));
         output.writeInt(undecidedBatches.size());
         for (UndecidedBatch undecided : undecidedBatches) {
-            undecided.batch.write(output.writeLong(undecided.epoch));
+            undecided.batch.writeTo(output.writeLong(undecided.epoch));
         }
     }
 }

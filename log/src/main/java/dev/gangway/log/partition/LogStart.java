@@ -15,11 +15,11 @@ public record LogStart(long indexPosition, long dataPosition, PartitionBounds bo
         return new LogStart(0, 0, new PartitionBounds());
     }
 
-    static LogStart read(ByteBuf input) {
-        return new LogStart(input.readLong(), input.readLong(), PartitionBounds.read(input));
+    static LogStart readFrom(ByteBuf input) {
+        return new LogStart(input.readLong(), input.readLong(), PartitionBounds.readFrom(input));
     }
 
-    public void write(ByteBuf output) {
-        bounds.write(output.writeLong(indexPosition).writeLong(dataPosition));
+    public void writeTo(ByteBuf output) {
+        bounds.writeTo(output.writeLong(indexPosition).writeLong(dataPosition));
     }
 }

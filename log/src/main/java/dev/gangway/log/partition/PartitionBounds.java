@@ -18,20 +18,20 @@ public final class PartitionBounds {
         this.maxTimestamps = maxTimestamps;
     }
 
-    static PartitionBounds read(ByteBuf input) {
+    static PartitionBounds readFrom(ByteBuf input) {
         return new PartitionBounds(Buffers.readLongs(input), Buffers.readLongs(input));
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         Buffers.writeLongs(output, endOffsets);
         Buffers.writeLongs(output, maxTimestamps);
     }
 
-    PartitionBounds copy() {
+    PartitionBounds copyBounds() {
         return new PartitionBounds(endOffsets.clone(), maxTimestamps.clone());
     }
 
-    void add(StoredBatch batch) {
+    void addBatch(StoredBatch batch) {
         int slot = batch.slot();
         if (batch.baseOffset() != getEndOffset(slot)) {
             throw new IllegalStateException(

@@ -22,21 +22,21 @@ public final class PartitionTable {
     private long[] nextOffsets = new long[0];
     private PartitionBounds decidedBounds = new PartitionBounds();
 
-    static PartitionTable read(ByteBuf input) {
+    static PartitionTable readFrom(ByteBuf input) {
         PartitionTable table = new PartitionTable();
         table.keys = Buffers.readLongs(input);
         table.nextOffsets = Buffers.readLongs(input);
-        table.decidedBounds = PartitionBounds.read(input);
+        table.decidedBounds = PartitionBounds.readFrom(input);
         for (int slot = 0; slot < table.keys.length; slot++) {
             table.slotByKey.put(table.keys[slot], Integer.valueOf(slot));
         }
         return table;
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         Buffers.writeLongs(output, keys);
         Buffers.writeLongs(output, nextOffsets);
-        decidedBounds.write(output);
+        decidedBounds.writeTo(output);
     }
 
     /** An odd multiplier keeps keys unique, and spreads the partitions of consecutive topics over the hash table. */
@@ -90,7 +90,7 @@ public final class PartitionTable {
                         batch.baseOffset(),
                         batch.endOffset(),
                         maxTimestampMs);
-        decidedBounds.add(decided);
+        decidedBounds.addBatch(decided);
         return decided;
     }
 
@@ -99,6 +99,6 @@ public final class PartitionTable {
     }
 
     PartitionBounds copyDecidedBounds() {
-        return decidedBounds.copy();
+        return decidedBounds.copyBounds();
     }
 }

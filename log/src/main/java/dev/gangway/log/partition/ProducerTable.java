@@ -17,7 +17,7 @@ public final class ProducerTable {
     private static final long EXPIRY_MS = TimeUnit.DAYS.toMillis(7);
 
     private final Map<Long, Producer> producers = new LinkedHashMap<>();
-    private ForgottenProducers forgottenProducers = new ForgottenProducers();
+    private EvictedProducers evictedProducers = new EvictedProducers();
 
     /** The last element of {@link #producers}. The batches of one request need no further lookup. */
     private @Nullable Producer newestProducer;
@@ -69,7 +69,7 @@ public final class ProducerTable {
         SequenceWindow window = producer == null ? null : producer.windowsBySlot.get(slot);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         if (window == null) {
-            return baseSequence == 0 || forgottenProducers.mayContain(producerId)
+            return baseSequence == 0 || evictedProducers.mayContain(producerId)
                     ? SequenceCheck.NEXT
                     : SequenceCheck.OUT_OF_ORDER;
         }
@@ -137,34 +137,34 @@ public final class ProducerTable {
             if (oldest.lastAppendTimeMs >= minAppendTimeMs && windowCount <= MAX_WINDOW_COUNT) {
                 return;
             }
-            forgottenProducers.add(oldest.id);
+            evictedProducers.addProducer(oldest.id);
             windowCount -= oldest.windowsBySlot.size();
             oldestFirst.remove();
         }
     }
 
-    static ProducerTable read(ByteBuf input, int formatVersion) {
+    static ProducerTable readFrom(ByteBuf input, int formatVersion) {
         ProducerTable table = new ProducerTable();
         if (formatVersion >= 2) {
-            table.forgottenProducers = ForgottenProducers.read(input);
+            table.evictedProducers = EvictedProducers.readFrom(input);
         }
         table.windowCount = input.readInt();
         for (int windowIndex = 0; windowIndex < table.windowCount; windowIndex++) {
             Producer producer = table.markNewest(input.readLong());
             int slot = input.readInt();
-            SequenceWindow window = SequenceWindow.read(input);
+            SequenceWindow window = SequenceWindow.readFrom(input);
             producer.windowsBySlot.put(slot, window);
             producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
         }
         return table;
     }
 
-    void write(ByteBuf output) {
-        forgottenProducers.write(output);
+    void writeTo(ByteBuf output) {
+        evictedProducers.writeTo(output);
         output.writeInt(windowCount);
         for (Producer producer : producers.values()) {
             for (var window : producer.windowsBySlot.entries()) {
-                window.value().write(output.writeLong(producer.id).writeInt(window.key()));
+                window.value().writeTo(output.writeLong(producer.id).writeInt(window.key()));
             }
         }
     }

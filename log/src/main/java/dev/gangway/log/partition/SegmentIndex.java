@@ -42,15 +42,15 @@ public final class SegmentIndex {
         endBounds = bounds;
     }
 
-    void add(EntryEffect effect) {
+    void addEffect(EntryEffect effect) {
         for (StoredBatch batch : effect.batches()) {
             int slot = batch.slot();
             if (slot >= runs.length) {
                 growSlots(Math.max(slot + 1, endBounds.getSlotCount()));
             }
-            runs[slot] = BatchRun.append(runs[slot], batchCounts[slot]++, batch);
+            runs[slot] = BatchRun.appendBatch(runs[slot], batchCounts[slot]++, batch);
             byteCounts[slot] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[slot] + batch.size());
-            endBounds.add(batch);
+            endBounds.addBatch(batch);
             firstBatchClockMs = Math.min(firstBatchClockMs, effect.clockMs());
         }
         if (!effect.events().isEmpty()) {
@@ -68,7 +68,7 @@ public final class SegmentIndex {
         Arrays.fill(runs, oldCount, slotCount, NO_RUN);
     }
 
-    /** Gives up the runs of a segment whose index file is durable, and returns their arrays for {@link #reuseArrays}. */
+    /** Drops the runs of a segment whose index file is durable, and returns their arrays for {@link #reuseArrays}. */
     long[][] releaseRuns() {
         long[][] arrays = runs;
         for (int slot = 0; slot < arrays.length; slot++) {
@@ -113,7 +113,7 @@ public final class SegmentIndex {
         files.readIndex(basePosition, offset, BatchRun.getStoredBytes(batchCount), data -> {
             BatchRun run = null;
             if (data != null) {
-                run = BatchRun.read(data, slot, batchCount);
+                run = BatchRun.readFrom(data, slot, batchCount);
                 data.release();
             }
             callback.accept(run);
@@ -123,7 +123,7 @@ public final class SegmentIndex {
     /** Encodes the index file. Its bytes depend only on the segment's entries, so a repair reproduces them. */
     ByteBuf encodeFile(ByteBufAllocator allocator) {
         ByteBuf output = allocator.buffer().writeZero(Envelope.HEADER_BYTES);
-        endBounds.write(output.writeLong(basePosition).writeLong(dataPosition));
+        endBounds.writeTo(output.writeLong(basePosition).writeLong(dataPosition));
         output.writeLong(endPosition).writeLong(endClockMs);
         int runBytes = 0;
         for (int slot = 0; slot < endBounds.getSlotCount(); slot++) {
@@ -135,11 +135,11 @@ public final class SegmentIndex {
             output.writeBoolean(event.kind() == LogEvent.Kind.OUTAGE);
             output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.producerId());
         }
-        Envelope.seal(output);
+        Envelope.sealBuffer(output);
         summaryBytes = output.writerIndex();
         output.ensureWritable(runBytes);
         for (int slot = 0; slot < runs.length; slot++) {
-            getRun(slot).write(output);
+            getRun(slot).writeTo(output);
         }
         return output;
     }
@@ -170,7 +170,7 @@ public final class SegmentIndex {
     private static SegmentIndex decodeSummary(ByteBuf input) {
         int summaryBytes = input.readableBytes();
         input.skipBytes(Envelope.HEADER_BYTES);
-        SegmentIndex segment = new SegmentIndex(input.readLong(), input.readLong(), PartitionBounds.read(input));
+        SegmentIndex segment = new SegmentIndex(input.readLong(), input.readLong(), PartitionBounds.readFrom(input));
         segment.summaryBytes = summaryBytes;
         segment.endPosition = input.readLong();
         segment.endClockMs = input.readLong();

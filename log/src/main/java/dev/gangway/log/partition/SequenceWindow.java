@@ -56,7 +56,7 @@ final class SequenceWindow {
         return fields[getFieldIndex(batchCount - 1) + 2];
     }
 
-    static SequenceWindow read(ByteBuf input) {
+    static SequenceWindow readFrom(ByteBuf input) {
         SequenceWindow window = new SequenceWindow();
         short producerEpoch = input.readShort();
         for (int count = input.readByte(); count > 0; count--) {
@@ -65,7 +65,7 @@ final class SequenceWindow {
         return window;
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         output.writeShort(producerEpoch).writeByte((int) (batchCount - getFirstBatchNumber()));
         for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
             int index = getFieldIndex(batchNumber);

@@ -20,12 +20,12 @@ public final class ShardIndex {
     private long attempt;
     private long committedEpoch;
 
-    void apply(EntryEffect effect) {
+    void applyEffect(EntryEffect effect) {
         SegmentIndex newSegment = effect.newSegment();
         if (newSegment != null) {
             segments.add(newSegment);
         }
-        getOpenSegment().add(effect);
+        getOpenSegment().addEffect(effect);
         addEvents(effect.events());
         batchCount += effect.batches().size();
         clockMs = effect.clockMs();

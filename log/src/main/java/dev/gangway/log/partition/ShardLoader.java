@@ -43,14 +43,14 @@ public final class ShardLoader {
     }
 
     /** Loads the entries before {@code limit} and removes the others. The files must be drained. */
-    public void load(long limit) {
+    public void loadEntries(long limit) {
         NavigableMap<Long, Long> sizes = files.getSegmentSizes();
         if (sizes.isEmpty()) {
             callback.accept(new ShardStore(environment, files, listener));
         } else if (sizes.lastKey() >= limit || sizes.lastEntry().getValue() == 0) {
-            files.deleteSegment(sizes.lastKey(), () -> load(limit));
+            files.deleteSegment(sizes.lastKey(), () -> loadEntries(limit));
         } else if (sizes.firstEntry().getValue() == 0) {
-            files.deleteSegment(sizes.firstKey(), () -> load(limit));
+            files.deleteSegment(sizes.firstKey(), () -> loadEntries(limit));
         } else {
             files.truncateSegment(
                     sizes.lastKey(),
@@ -60,7 +60,7 @@ public final class ShardLoader {
     }
 
     /** The caller then drains the files. */
-    public void cancel() {
+    public void cancelLoad() {
         canceled = true;
     }
 
@@ -95,7 +95,7 @@ public final class ShardLoader {
         Consumer<ByteBuf> onData = entries -> {
             long nextPosition = position + entries.readableBytes();
             while (!canceled && entries.isReadable()) {
-                store.replay(Entries.readEntry(entries));
+                store.replayEntry(Entries.readEntry(entries));
             }
             entries.release();
             if (canceled) {
@@ -133,6 +133,6 @@ public final class ShardLoader {
 
     private void truncateAtDamage(long position) {
         LOGGER.warn("Truncating {} at position={}: the next entry is torn, damaged or missing", files, position);
-        load(position);
+        loadEntries(position);
     }
 }

@@ -23,7 +23,7 @@ public final class ShardState {
     private long endPosition = -1;
 
     /** Applies the next entry, or any segment's first entry. */
-    EntryEffect apply(ByteBuf entry) {
+    EntryEffect applyEntry(ByteBuf entry) {
         long position = Entries.getPosition(entry);
         // Not duplicate(): the duplicate of a pooled slice has the indexes of its parent.
         ByteBuf body = entry.slice().readerIndex(Entries.HEADER_BYTES);
@@ -43,7 +43,7 @@ public final class ShardState {
             case JOB_BATCHES -> job.addBatches(body, position, partitions);
             case FENCE -> batches = job.fenceAttempt(body, partitions);
             case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
-            case TRIM -> logStart = LogStart.read(body);
+            case TRIM -> logStart = LogStart.readFrom(body);
             case CLOCK, JOIN -> {}
         }
         terms = terms.addEntry(Entries.getTerm(entry), position);
@@ -76,19 +76,19 @@ public final class ShardState {
 
     /** Writes the body of a {@link EntryType#SEGMENT_START} entry. */
     public void writeSnapshot(ByteBuf output) {
-        terms.write(output);
-        partitions.write(output);
-        producers.write(output);
-        job.write(output);
-        logStart.write(output);
+        terms.writeTo(output);
+        partitions.writeTo(output);
+        producers.writeTo(output);
+        job.writeTo(output);
+        logStart.writeTo(output);
     }
 
     private void restoreSnapshot(ByteBuf input, int formatVersion) {
-        terms = TermHistory.read(input);
-        partitions = PartitionTable.read(input);
-        producers = ProducerTable.read(input, formatVersion);
-        job = JobProgress.read(input);
-        logStart = LogStart.read(input);
+        terms = TermHistory.readFrom(input);
+        partitions = PartitionTable.readFrom(input);
+        producers = ProducerTable.readFrom(input, formatVersion);
+        job = JobProgress.readFrom(input);
+        logStart = LogStart.readFrom(input);
     }
 
     public TermHistory getTerms() {

@@ -39,23 +39,23 @@ public final class ShardStore {
         reader = new StoredBatchReader(files, log, index);
     }
 
-    /** Takes ownership of a sealed entry that continues the log. {@link ShardLog#flush} starts its write. */
-    public void append(ByteBuf entry) {
-        replay(entry);
-        log.append(entry);
+    /** Takes ownership of a sealed entry that continues the log. {@link ShardLog#flushEntries} starts its write. */
+    public void appendEntry(ByteBuf entry) {
+        replayEntry(entry);
+        log.appendEntry(entry);
     }
 
     /** Appends entries that were validated and continue the log. The caller keeps its reference. */
     public void appendAll(ByteBuf entries) {
         while (entries.isReadable()) {
-            append(Entries.readEntry(entries).retain());
+            appendEntry(Entries.readEntry(entries).retain());
         }
-        log.flush();
+        log.flushEntries();
     }
 
     /** Applies an entry without writing it. */
-    void replay(ByteBuf entry) {
-        uncommittedEffects.add(state.apply(entry));
+    void replayEntry(ByteBuf entry) {
+        uncommittedEffects.add(state.applyEntry(entry));
     }
 
     /** Adds a segment from its index file, which proves that it and all earlier entries are committed. */
@@ -77,7 +77,7 @@ public final class ShardStore {
                 openSegment.reuseArrays(spareRunArrays);
                 spareRunArrays = new long[0][];
             }
-            index.apply(effect);
+            index.applyEffect(effect);
             commitPosition = effect.endPosition();
         }
     }

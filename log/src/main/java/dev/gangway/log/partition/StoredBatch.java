@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * @param timestampMs once the batch is decided, the largest timestamp of it and all earlier batches of its partition
  */
 public record StoredBatch(int slot, long position, int size, long baseOffset, long endOffset, long timestampMs) {
-    static StoredBatch read(ByteBuf input) {
+    static StoredBatch readFrom(ByteBuf input) {
         return new StoredBatch(
                 input.readInt(),
                 input.readLong(),
@@ -19,7 +19,7 @@ public record StoredBatch(int slot, long position, int size, long baseOffset, lo
                 input.readLong());
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         output.writeInt(slot).writeLong(position).writeInt(size);
         output.writeLong(baseOffset).writeLong(endOffset).writeLong(timestampMs);
     }

@@ -66,8 +66,8 @@ public final class StoredBatchReader {
                     log.reportDamage(segment.getBasePosition());
                 }
                 // A later segment may reuse the array of a run while another run is being read.
-                collector.complete(
-                        resultIndex, run != null && waitsForDisk && segment.hasRunsInMemory() ? run.copy() : run);
+                collector.setResult(
+                        resultIndex, run != null && waitsForDisk && segment.hasRunsInMemory() ? run.copyRun() : run);
             });
         }
     }

@@ -33,7 +33,7 @@ final class EntryFetcher implements PeerConnection.Listener {
         onConnect();
     }
 
-    void tick() {
+    void maintainConnection() {
         if (request != null) {
             connection.maintainConnection();
         }
@@ -41,13 +41,14 @@ final class EntryFetcher implements PeerConnection.Listener {
 
     void close() {
         request = null;
-        connection.disconnect();
+        connection.closeConnection();
     }
 
     @Override
     public void onConnect() {
         if (request != null) {
-            connection.send(new PeerMessage.ReadEntries(node.getTopology().clusterId(), shardId, request.position));
+            connection.sendMessage(
+                    new PeerMessage.ReadEntries(node.getTopology().clusterId(), shardId, request.position));
         }
     }
 
@@ -67,15 +68,15 @@ final class EntryFetcher implements PeerConnection.Listener {
             }
             acceptedBytes += entry.readableBytes();
         }
-        complete(intactEntries.slice(0, acceptedBytes));
+        completeFetch(intactEntries.slice(0, acceptedBytes));
     }
 
     @Override
     public void onDisconnect() {
-        complete(Unpooled.EMPTY_BUFFER);
+        completeFetch(Unpooled.EMPTY_BUFFER);
     }
 
-    private void complete(ByteBuf entries) {
+    private void completeFetch(ByteBuf entries) {
         Request completed = request;
         request = null;
         if (completed != null) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups a leader's entries into flushes. A flush costs a sync on every replica and two messages for each follower,
- * whatever its size, so the interval after a flush grows with its entry count: a quiet shard barely waits, and a busy one reaches
+ * whatever its size, so the interval after a flush grows with its entry count: a lightly loaded shard barely waits, and a busy one reaches
  * the maximum. See journal/log-group-commit.md.
  */
 final class FlushScheduler {
@@ -33,7 +33,7 @@ final class FlushScheduler {
         }
         long delayNs = nextFlushNs - loop.getNanoTime();
         if (delayNs > 0) {
-            timer = loop.schedule(delayNs, this::runFlush);
+            timer = loop.scheduleTask(delayNs, this::runFlush);
         } else {
             scheduleImmediateFlush();
         }
@@ -47,7 +47,7 @@ final class FlushScheduler {
         }
         if (!taskSubmitted) {
             taskSubmitted = true;
-            loop.execute(this::runFlush);
+            loop.executeTask(this::runFlush);
         }
     }
 

@@ -57,11 +57,11 @@ final class FollowerLink implements PeerConnection.Listener {
         connection = new PeerConnection(node, peerId, this);
     }
 
-    void tick() {
+    void handleTick() {
         connection.maintainConnection();
         if (Math.min(connection.getSilenceMs(), node.getElapsedMs(keepAliveNs)) >= KEEP_ALIVE_INTERVAL_MS) {
             keepAliveNs = node.getNanoTime();
-            connection.send(new PeerMessage.KeepAlive());
+            connection.sendMessage(new PeerMessage.KeepAlive());
         }
         if (stream != null && stream.sentCommitPosition < leader.getCommitPosition()) {
             sendEntries(stream, Unpooled.EMPTY_BUFFER);
@@ -72,7 +72,7 @@ final class FollowerLink implements PeerConnection.Listener {
     @Override
     public void onConnect() {
         keepAliveNs = node.getNanoTime();
-        connection.send(new PeerMessage.Fence(
+        connection.sendMessage(new PeerMessage.Fence(
                 node.getTopology().clusterId(), leader.getShard().id(), leader.getTerm()));
     }
 
@@ -102,10 +102,10 @@ final class FollowerLink implements PeerConnection.Listener {
         if (current == null) {
             return;
         }
-        long retainedEnd = current.log().findRetainedEnd(LogSummary.describe(store));
+        long retainedEnd = current.log().findRetainedEnd(LogSummary.summarizeStore(store));
         if (retainedEnd < current.log().endPosition()) {
             promise = null;
-            connection.send(new PeerMessage.Truncate(retainedEnd));
+            connection.sendMessage(new PeerMessage.Truncate(retainedEnd));
             return;
         }
         Progress started = new Progress();
@@ -113,7 +113,7 @@ final class FollowerLink implements PeerConnection.Listener {
         started.nextPosition = started.startPosition;
         started.joinPosition = current.healthy() ? 0 : leader.appendJoin(current.incarnation());
         stream = started;
-        connection.send(new PeerMessage.KeepAlive());
+        connection.sendMessage(new PeerMessage.KeepAlive());
     }
 
     /** Sends entries, from the cache or the disk, while the follower has fewer than the limit unsynced. */
@@ -127,7 +127,7 @@ final class FollowerLink implements PeerConnection.Listener {
             return;
         }
         if (current.nextPosition < log.getStartPosition()) {
-            connection.disconnect();
+            connection.closeConnection();
             return;
         }
         current.reading = true;
@@ -145,7 +145,7 @@ final class FollowerLink implements PeerConnection.Listener {
 
     private void sendEntries(Progress current, ByteBuf entries) {
         current.sentCommitPosition = leader.getCommitPosition();
-        connection.send(new PeerMessage.Replicate(current.sentCommitPosition, current.joinPosition), entries);
+        connection.sendMessage(new PeerMessage.Replicate(current.sentCommitPosition, current.joinPosition), entries);
     }
 
     /** Null until the follower has promised. */
@@ -174,6 +174,6 @@ final class FollowerLink implements PeerConnection.Listener {
     }
 
     void close() {
-        connection.disconnect();
+        connection.closeConnection();
     }
 }

@@ -23,13 +23,14 @@ final class FollowerSession {
     }
 
     void sendPromise(ShardStore store) {
-        send(new PeerMessage.Promise(node.getIncarnation(), replica.isHealthy(), LogSummary.describe(store)));
+        sendMessage(
+                new PeerMessage.Promise(node.getIncarnation(), replica.isHealthy(), LogSummary.summarizeStore(store)));
     }
 
     void handleMessage(PeerMessage message, ByteBuf payload) {
         ShardStore store = replica.getStore();
         if (message instanceof PeerMessage.KeepAlive) {
-            send(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
+            sendMessage(new PeerMessage.Ack(store == null ? 0 : store.getLog().getSyncedPosition()));
         } else if (store != null && message instanceof PeerMessage.Truncate truncate) {
             replica.reloadStore(truncate.position());
         } else if (store != null && message instanceof PeerMessage.Replicate replicate) {
@@ -57,7 +58,7 @@ final class FollowerSession {
     }
 
     void acknowledgeSync(ShardStore store) {
-        send(new PeerMessage.Ack(store.getLog().getSyncedPosition()));
+        sendMessage(new PeerMessage.Ack(store.getLog().getSyncedPosition()));
         checkRecovery(store);
     }
 
@@ -75,7 +76,7 @@ final class FollowerSession {
         connection.close();
     }
 
-    private void send(PeerMessage message) {
-        connection.send(PeerMessage.CODEC.encode(node.getAllocator(), message));
+    private void sendMessage(PeerMessage message) {
+        connection.sendFrame(PeerMessage.CODEC.encodeMessage(node.getAllocator(), message));
     }
 }

@@ -70,10 +70,10 @@ public final class Leader {
         }
     }
 
-    void tick() {
-        links.forEach(FollowerLink::tick);
+    void handleTick() {
+        links.forEach(FollowerLink::handleTick);
         if (adoption != null) {
-            adoption.tick();
+            adoption.handleTick();
         }
         checkElection();
         advanceCommit();
@@ -99,7 +99,7 @@ public final class Leader {
         if (phase != Phase.FENCING || !Quorum.canElect(getShard(), collectVoters())) {
             return;
         }
-        LogSummary ownLog = LogSummary.describe(store);
+        LogSummary ownLog = LogSummary.summarizeStore(store);
         LogSummary bestLog = ownLog;
         String bestPeerId = null;
         for (FollowerLink link : links) {
@@ -149,25 +149,25 @@ public final class Leader {
         if (!log.isEmpty()) {
             rollPosition = log.findSegmentBase(log.getEndPosition()) + replica.getSegmentBytes();
         }
-        termStartPosition = append(allocateEntry(EntryType.CLOCK, 0));
+        termStartPosition = appendEntry(allocateEntry(EntryType.CLOCK, 0));
         links.forEach(FollowerLink::alignFollower);
     }
 
     long appendJoin(long incarnation) {
-        return append(allocateEntry(EntryType.JOIN, Long.BYTES).writeLong(incarnation));
+        return appendEntry(allocateEntry(EntryType.JOIN, Long.BYTES).writeLong(incarnation));
     }
 
     public ByteBuf allocateEntry(EntryType type, int bodyBytes) {
-        return Entries.allocate(node.getAllocator(), type, bodyBytes);
+        return Entries.allocateEntry(node.getAllocator(), type, bodyBytes);
     }
 
     /** Appends an entry that leaves the shard's clock as it is. */
-    public long append(ByteBuf entry) {
-        return append(entry, store.getState().getClockMs());
+    public long appendEntry(ByteBuf entry) {
+        return appendEntry(entry, store.getState().getClockMs());
     }
 
     /** Takes ownership of {@code entry}, and returns its end position. */
-    public long append(ByteBuf entry, long clockMs) {
+    public long appendEntry(ByteBuf entry, long clockMs) {
         if (store.getLog().getEndPosition() >= rollPosition) {
             rollSegment();
         }
@@ -186,9 +186,9 @@ public final class Leader {
             throw new IllegalStateException(
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
         }
-        Entries.seal(entry, store.getLog().getEndPosition(), term, clockMs);
+        Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
         EntryType type = Entries.getType(entry);
-        store.append(entry);
+        store.appendEntry(entry);
         // Only batches are frequent. Readers or an election wait for most other entries.
         if (type == EntryType.INPUT_BATCHES || type == EntryType.JOB_BATCHES) {
             flushes.scheduleFlush();
@@ -202,7 +202,7 @@ public final class Leader {
         if (phase == Phase.CLOSED) {
             return;
         }
-        store.getLog().flush();
+        store.getLog().flushEntries();
         // The oldest waiter measures how long replication has stalled.
         awaitCommit(committed -> {});
         links.forEach(FollowerLink::streamEntries);
@@ -221,7 +221,7 @@ public final class Leader {
     /** Proves, by committing an entry, that no later leader had committed anything when this call began. */
     public void confirmLeadership(CommitCallback callback) {
         if (phase == Phase.ELECTED) {
-            append(allocateEntry(EntryType.CLOCK, 0));
+            appendEntry(allocateEntry(EntryType.CLOCK, 0));
         }
         awaitCommit(callback);
     }
@@ -260,7 +260,7 @@ public final class Leader {
 
     void close() {
         phase = Phase.CLOSED;
-        store.getLog().flush();
+        store.getLog().flushEntries();
         closeAdoption();
         links.forEach(FollowerLink::close);
         while (!waiters.isEmpty()) {
@@ -273,7 +273,7 @@ public final class Leader {
         return phase == Phase.ELECTED;
     }
 
-    /** Whether the leader is elected, hears a majority and commits. */
+    /** Whether the leader is elected, receives from a majority and commits. */
     public boolean isResponsive() {
         int responsiveCount = 1;
         for (FollowerLink link : links) {

@@ -48,8 +48,8 @@ final class LogAdoption {
         });
     }
 
-    void tick() {
-        fetcher.tick();
+    void handleTick() {
+        fetcher.maintainConnection();
     }
 
     void close() {

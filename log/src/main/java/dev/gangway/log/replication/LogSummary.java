@@ -18,7 +18,7 @@ public record LogSummary(
             .thenComparingLong(LogSummary::endPosition)
             .thenComparing(summary -> summary.startPosition <= summary.neededPosition);
 
-    static LogSummary describe(ShardStore store) {
+    static LogSummary summarizeStore(ShardStore store) {
         return new LogSummary(
                 store.getLog().getStartPosition(),
                 store.getState().getLogStart().dataPosition(),

@@ -42,7 +42,7 @@ final class PeerConnection implements Connection.Listener {
         long silenceMs = getSilenceMs();
         long ageMs = node.getElapsedMs(connectNs);
         if (connection != null && Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS) {
-            disconnect();
+            closeConnection();
             return;
         }
         if (connection != null || (silenceMs > FAST_RECONNECT_PERIOD_MS && ageMs < SLOW_RECONNECT_INTERVAL_MS)) {
@@ -56,16 +56,16 @@ final class PeerConnection implements Connection.Listener {
         }
     }
 
-    void send(PeerMessage message) {
-        send(message, Unpooled.EMPTY_BUFFER);
+    void sendMessage(PeerMessage message) {
+        sendMessage(message, Unpooled.EMPTY_BUFFER);
     }
 
     /** Takes ownership of {@code payload}. */
-    void send(PeerMessage message, ByteBuf payload) {
+    void sendMessage(PeerMessage message, ByteBuf payload) {
         if (connection == null) {
             payload.release();
         } else {
-            connection.send(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
+            connection.sendFrame(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
         }
     }
 
@@ -75,7 +75,7 @@ final class PeerConnection implements Connection.Listener {
     }
 
     /** The next {@link #maintainConnection} connects again. */
-    void disconnect() {
+    void closeConnection() {
         if (connection != null) {
             connection.close();
             onClose();
@@ -85,7 +85,7 @@ final class PeerConnection implements Connection.Listener {
     @Override
     public void onFrame(ByteBuf frame) {
         lastMessageNs = node.getNanoTime();
-        listener.onMessage(PeerMessage.CODEC.decode(frame), frame);
+        listener.onMessage(PeerMessage.CODEC.decodeMessage(frame), frame);
     }
 
     @Override

@@ -30,11 +30,11 @@ public final class PeerHandler implements Connection.Listener {
 
     @Override
     public void onFrame(ByteBuf frame) {
-        PeerMessage message = PeerMessage.CODEC.decode(frame);
+        PeerMessage message = PeerMessage.CODEC.decodeMessage(frame);
         if (session != null) {
             session.handleMessage(message, frame);
         } else if (message instanceof PeerMessage.Ping ping) {
-            send(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
+            sendMessage(owner.answerPing(ping), Unpooled.EMPTY_BUFFER);
         } else if (message instanceof PeerMessage.Fence fence) {
             Replica replica = findReplica(fence.clusterId(), fence.shardId());
             session = replica == null ? null : replica.acceptFence(fence.term(), connection);
@@ -52,13 +52,13 @@ public final class PeerHandler implements Connection.Listener {
         Replica replica = findReplica(request.clusterId(), request.shardId());
         ShardStore store = replica == null ? null : replica.getStore();
         if (store == null) {
-            send(new PeerMessage.EntryData(), Unpooled.EMPTY_BUFFER);
+            sendMessage(new PeerMessage.EntryData(), Unpooled.EMPTY_BUFFER);
         } else {
             store.getLog()
                     .readEntries(
                             request.position(),
                             FollowerLink.CHUNK_BYTES,
-                            entries -> send(new PeerMessage.EntryData(), entries));
+                            entries -> sendMessage(new PeerMessage.EntryData(), entries));
         }
     }
 
@@ -66,8 +66,8 @@ public final class PeerHandler implements Connection.Listener {
         return node.getTopology().clusterId().equals(clusterId) ? owner.findReplica(shardId) : null;
     }
 
-    private void send(PeerMessage message, ByteBuf payload) {
-        connection.send(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
+    private void sendMessage(PeerMessage message, ByteBuf payload) {
+        connection.sendFrame(PeerMessage.encodeFrame(message, node.getAllocator(), payload));
     }
 
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */

@@ -75,7 +75,7 @@ public sealed interface PeerMessage {
 
     /** Takes ownership of {@code payload}. */
     static ByteBuf encodeFrame(PeerMessage message, ByteBufAllocator allocator, ByteBuf payload) {
-        ByteBuf header = CODEC.encode(allocator, message);
+        ByteBuf header = CODEC.encodeMessage(allocator, message);
         if (!payload.isReadable()) {
             payload.release();
             return header;

@@ -56,7 +56,7 @@ public final class PeerMonitor {
     public void updatePeers() {
         for (Peer peer : List.copyOf(peers.values())) {
             if (node.findAddress(peer.id) == null) {
-                peer.connection.disconnect();
+                peer.connection.closeConnection();
                 peers.remove(peer.id);
             }
         }
@@ -69,13 +69,13 @@ public final class PeerMonitor {
         }
     }
 
-    public void tick() {
+    public void pingPeers() {
         peers.values().forEach(this::sendPing);
     }
 
     private void sendPing(Peer peer) {
         peer.connection.maintainConnection();
-        peer.connection.send(new PeerMessage.Ping(node.getNanoTime()));
+        peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime()));
     }
 
     public List<String> findUnreachablePeers() {

@@ -39,9 +39,9 @@ final class RepairScheduler {
         }
     }
 
-    void tick(ShardInfo shard, ShardStore store) {
+    void handleTick(ShardInfo shard, ShardStore store) {
         if (repair != null) {
-            repair.tick();
+            repair.handleTick();
         }
         ShardLog log = store.getLog();
         if (isRunning() || log.isEmpty() || node.getElapsedMs(startNs) < SCRUB_INTERVAL_MS) {
@@ -84,7 +84,7 @@ final class RepairScheduler {
         return repair == null ? SegmentRepair.NO_DAMAGE : repair.getDamagedPosition();
     }
 
-    void cancel() {
+    void cancelRepair() {
         if (repair != null) {
             repair.close();
             repair = null;

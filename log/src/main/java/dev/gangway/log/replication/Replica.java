@@ -70,7 +70,7 @@ public final class Replica implements ShardLog.Listener {
         reloadStore(Long.MAX_VALUE);
     }
 
-    public void assign(ShardInfo newShard) {
+    public void applyAssignment(ShardInfo newShard) {
         boolean newEpoch = newShard.leaderEpoch() > shard.leaderEpoch();
         shard = newShard;
         if (newEpoch) {
@@ -79,17 +79,17 @@ public final class Replica implements ShardLog.Listener {
         }
     }
 
-    public void tick() {
+    public void handleTick() {
         if (diskError != null && loader == null && node.getElapsedMs(unloadedNs) >= RETRY_DELAY_MS) {
             reloadStore(Long.MAX_VALUE);
         }
         if (leader == null) {
             startElection();
         } else {
-            leader.tick();
+            leader.handleTick();
         }
         if (store != null) {
-            repairs.tick(shard, store);
+            repairs.handleTick(shard, store);
             store.maintainFiles(repairs.getRetainedPosition());
             dropDamagedTail(store);
         }
@@ -121,7 +121,7 @@ public final class Replica implements ShardLog.Listener {
                 && promisedTerm >>> ELECTION_COUNT_BITS == shard.leaderEpoch()) {
             closeSession();
             leader = new Leader(node, this, store, ++promisedTerm);
-            leader.tick();
+            leader.handleTick();
         }
     }
 
@@ -177,16 +177,16 @@ public final class Replica implements ShardLog.Listener {
             notifyChange();
         });
         loader = newLoader;
-        files.drain(() -> newLoader.load(limit));
+        files.drainMutations(() -> newLoader.loadEntries(limit));
     }
 
     private void unloadStore() {
         endTerm();
         if (loader != null) {
-            loader.cancel();
+            loader.cancelLoad();
             loader = null;
         }
-        repairs.cancel();
+        repairs.cancelRepair();
         if (store != null) {
             store.close();
             store = null;

@@ -95,9 +95,9 @@ final class SegmentRepair {
         });
     }
 
-    void tick() {
+    void handleTick() {
         if (fetcher != null) {
-            fetcher.tick();
+            fetcher.maintainConnection();
         }
     }
 

@@ -35,7 +35,7 @@ final class AbsentProducers {
         return producerIds.distinct().limit(MAX_PRODUCER_COUNT).sorted().toArray();
     }
 
-    void tick(long[] localProducerIds) {
+    void updateReports(long[] localProducerIds) {
         reportsByNodeId.values().removeIf(report -> node.getElapsedMs(report.receivedNs) > REPORT_LIFETIME_MS);
         addReport(node.getId(), localProducerIds, new long[0]);
     }

@@ -22,7 +22,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
             if (shard.isBecomingLeader()) {
                 return false;
             }
-            reject();
+            rejectRequest();
             return true;
         }
         JobProgress job = leader.getStore().getState().getJob();
@@ -37,7 +37,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
         } else if (job.isDataLost()) {
             responder.sendDataLost(leader, request.shardId());
         } else if (request.sequence() < nextSequence) {
-            acknowledge(leader, responder, request.shardId());
+            acknowledgeAppend(leader, responder, request.shardId());
         } else if (request.sequence() > nextSequence) {
             responder.sendRetry("sequence=" + request.sequence() + " is after the expected " + nextSequence);
         } else if (!leader.hasCapacity()) {
@@ -52,16 +52,16 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
             responder.sendRetry("a partition already has a batch of an epoch after epoch=" + request.epoch());
         } else {
             writer.appendBatches(request, payload);
-            acknowledge(leader, responder, request.shardId());
+            acknowledgeAppend(leader, responder, request.shardId());
         }
         payload.release();
         return true;
     }
 
-    private static void acknowledge(Leader leader, Responder responder, int shardId) {
+    private static void acknowledgeAppend(Leader leader, Responder responder, int shardId) {
         leader.awaitCommit(committed -> {
             if (committed) {
-                responder.send(new LogResponse.Appended(responder.requestId()));
+                responder.sendResponse(new LogResponse.Appended(responder.requestId()));
             } else {
                 responder.sendNotLeader(shardId);
             }
@@ -88,7 +88,7 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
     }
 
     @Override
-    public void reject() {
+    public void rejectRequest() {
         payload.release();
         responder.sendRetry(
                 "this node does not serve shardId=" + request.shardId() + " for attempt=" + request.attempt());

@@ -21,7 +21,7 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
             if (shard.isBecomingLeader()) {
                 return false;
             }
-            reject();
+            rejectRequest();
             return true;
         }
         ShardIndex index = leader.getStore().getIndex();
@@ -56,12 +56,12 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
             }
             StoredBatch lastBatch = result.lastBatch();
             boolean complete = lastBatch == null || lastBatch.endOffset() == endOffset;
-            responder.send(new LogResponse.Changelog(request.requestId(), complete), List.of(result.data()));
+            responder.sendResponse(new LogResponse.Changelog(request.requestId(), complete), List.of(result.data()));
         });
     }
 
     @Override
-    public void reject() {
+    public void rejectRequest() {
         responder.sendRetry("this node does not serve shardId=" + request.shardId() + " for attempt="
                 + request.attempt() + " and epoch=" + request.epoch());
     }

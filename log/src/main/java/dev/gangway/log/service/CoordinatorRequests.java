@@ -28,16 +28,16 @@ final class CoordinatorRequests {
         nextRequestId = node.getLoop().getRandom().nextLong(1, Long.MAX_VALUE / 2);
     }
 
-    void send(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
+    void sendRequest(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
         if (requestsById.size() == MAX_REQUEST_COUNT) {
             failOldest("too many requests wait for the coordinator");
         }
         long requestId = nextRequestId++;
         requestsById.put(requestId, new PendingRequest(node.getNanoTime(), callback));
-        session.send(requestFactory.apply(requestId));
+        session.sendMessage(requestFactory.apply(requestId));
     }
 
-    void complete(CoordinatorMessage.Reply reply) {
+    void completeRequest(CoordinatorMessage.Reply reply) {
         PendingRequest request = requestsById.remove(reply.requestId());
         if (request != null) {
             request.callback.accept(reply);
@@ -60,7 +60,7 @@ final class CoordinatorRequests {
     }
 
     private void failOldest(String detail) {
-        complete(new CoordinatorMessage.Reply(
+        completeRequest(new CoordinatorMessage.Reply(
                 requestsById.firstKey(), CoordinatorMessage.Reply.Status.UNAVAILABLE, detail, List.of()));
     }
 }

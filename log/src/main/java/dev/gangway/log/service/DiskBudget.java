@@ -33,7 +33,7 @@ final class DiskBudget {
         this.limitBytes = limitBytes;
     }
 
-    void update(Collection<Replica> replicas) {
+    void updateUsage(Collection<Replica> replicas) {
         long usedBytes = replicas.stream().mapToLong(Replica::getSizeBytes).sum();
         diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
         long capacityBytes = getCapacityBytes();

@@ -34,7 +34,7 @@ final class InboundConnection implements Connection.Listener {
             peerHandler.onFrame(frame);
             return;
         }
-        LogRequest request = LogRequest.CODEC.decode(frame);
+        LogRequest request = LogRequest.CODEC.decodeMessage(frame);
         Responder responder = new Responder(node.getAllocator(), connection, request.requestId());
         if (request instanceof LogRequest.Append append) {
             handleAppend(append, frame, responder);
@@ -55,7 +55,8 @@ final class InboundConnection implements Connection.Listener {
         if (shard == null) {
             responder.sendNotLeader(request.shardId());
         } else {
-            shard.getWaitingRequests().submit(new AppendRequest(shard, request, payload.retainedSlice(), responder));
+            shard.getWaitingRequests()
+                    .submitRequest(new AppendRequest(shard, request, payload.retainedSlice(), responder));
         }
     }
 
@@ -64,7 +65,7 @@ final class InboundConnection implements Connection.Listener {
         if (shard == null || !shard.hasPartition(request.topicId(), request.partition())) {
             responder.sendNotLeader(request.shardId());
         } else {
-            shard.getWaitingRequests().submit(new ChangelogRequest(shard, request, responder));
+            shard.getWaitingRequests().submitRequest(new ChangelogRequest(shard, request, responder));
         }
     }
 

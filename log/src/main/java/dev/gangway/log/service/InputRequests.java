@@ -40,7 +40,7 @@ final class InputRequests {
         }
         int partitionCount = request.positions().size();
         if (partitionCount == 0) {
-            responder.send(new LogResponse.Input(request.requestId(), List.of()));
+            responder.sendResponse(new LogResponse.Input(request.requestId(), List.of()));
             return;
         }
         ResultCollector<PartitionData> collector =
@@ -58,7 +58,7 @@ final class InputRequests {
                     request.topicId(),
                     request.positions().get(positionIndex),
                     MAX_RESPONSE_BYTES / partitionCount,
-                    data -> collector.complete(resultIndex, data));
+                    data -> collector.setResult(resultIndex, data));
         }
     }
 
@@ -69,7 +69,7 @@ final class InputRequests {
             descriptions.add(partition.description);
             payloads.add(partition.batches);
         }
-        responder.send(new LogResponse.Input(responder.requestId(), descriptions), payloads);
+        responder.sendResponse(new LogResponse.Input(responder.requestId(), descriptions), payloads);
     }
 
     /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */
@@ -124,7 +124,7 @@ final class InputRequests {
     /** The offsets fix what a job reads, so they come from a confirmed leader, after every earlier trim. */
     static void resolveOffsets(Leader leader, LogRequest.ResolveOffsets request, Responder responder) {
         if (request.partitions().length == 0) {
-            responder.send(new LogResponse.Offsets(request.requestId(), new long[0], new long[0]));
+            responder.sendResponse(new LogResponse.Offsets(request.requestId(), new long[0], new long[0]));
             return;
         }
         leader.confirmLeadership(confirmed -> {
@@ -150,14 +150,14 @@ final class InputRequests {
                             index -> results.get(index).isEmpty()
                                     ? endOffsets[index]
                                     : results.get(index).get(0).baseOffset());
-                    responder.send(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
+                    responder.sendResponse(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
                 });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
             int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partitions()[index]);
             endOffsets[index] = store.getIndex().getEndOffset(slot);
             store.getReader()
-                    .findFirstBatch(slot, request.timestampMs(), batches -> collector.complete(resultIndex, batches));
+                    .findFirstBatch(slot, request.timestampMs(), batches -> collector.setResult(resultIndex, batches));
         }
     }
 }

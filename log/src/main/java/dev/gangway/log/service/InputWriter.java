@@ -68,7 +68,7 @@ final class InputWriter {
     }
 
     /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
-    void produce(long connectionId, List<ProducedBatch> batches) {
+    void appendBatches(long connectionId, List<ProducedBatch> batches) {
         BitSet partitions = new BitSet();
         int firstIndex = 0;
         for (int index = 0; index < batches.size(); index++) {
@@ -122,7 +122,7 @@ final class InputWriter {
             }
         }
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
-        leader.append(entry, timeMs);
+        leader.appendEntry(entry, timeMs);
         leader.awaitCommit(committed -> acknowledgements.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
         refusals.forEach(answer -> answer.callback.accept(answer.result));
@@ -178,7 +178,7 @@ final class InputWriter {
             Buffers.writeLongs(
                     entry, closedProducerIds.stream().mapToLong(Long::longValue).toArray());
             closedProducerIds.clear();
-            leader.append(entry, timeMs);
+            leader.appendEntry(entry, timeMs);
         }
         lastAdvanceNs = node.getNanoTime();
         if (outageDue) {
@@ -197,7 +197,7 @@ final class InputWriter {
     }
 
     /** Writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
-    void tick() {
+    void handleTick() {
         if ((checkOutage() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
             advanceClock();
         }
@@ -212,13 +212,13 @@ final class InputWriter {
 
     /**
      * Runs {@code fetch} once the committed clock is fresh. Without recent batches that takes a clock entry, which all
-     * fetches of an epoch share. So a quiet shard syncs once per epoch, and not at all without readers.
+     * fetches of an epoch share. So a lightly loaded shard syncs once per epoch, and not at all without readers.
      */
     void refreshClock(Leader.CommitCallback fetch) {
         if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= MAX_CLOCK_AGE_NS) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
-                leader.append(leader.allocateEntry(EntryType.CLOCK, 0), timeMs);
+                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs);
             }
             refreshing = true;
             leader.awaitCommit(committed -> refreshing = false);

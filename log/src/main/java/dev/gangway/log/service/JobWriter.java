@@ -34,14 +34,14 @@ final class JobWriter {
             // An attempt commits nothing before its fence is replicated, so a commit without a fence proves a loss.
             boolean dataLost = commit.committedEpoch() > commit.baseEpoch()
                     || (state.getJob().getAttempt() == 0 && commit.baseEpoch() > 0);
-            append(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
+            appendEntry(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
                     .writeLong(commit.attempt())
                     .writeLong(commit.baseEpoch())
                     .writeBoolean(dataLost));
         }
         if (commit.attempt() == state.getJob().getAttempt()
                 && commit.committedEpoch() > state.getJob().getCommittedEpoch()) {
-            append(leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()));
+            appendEntry(leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()));
         }
     }
 
@@ -69,7 +69,7 @@ final class JobWriter {
             nextOffsetByKey.put(
                     key, Long.valueOf(baseOffset + entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1));
         }
-        append(entry);
+        appendEntry(entry);
     }
 
     /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
@@ -97,7 +97,7 @@ final class JobWriter {
         }
     }
 
-    private void append(ByteBuf entry) {
-        leader.append(entry, Math.max(state.getClockMs(), clock.getTimeMs()));
+    private void appendEntry(ByteBuf entry) {
+        leader.appendEntry(entry, Math.max(state.getClockMs(), clock.getTimeMs()));
     }
 }

@@ -38,7 +38,7 @@ final class LocalPartitionService implements PartitionService {
     /** Calls the listener from a task of its own, since it calls back into this service. */
     void reportShardChange(int shardId) {
         if (changedShardIds.add(shardId)) {
-            node.getLoop().execute(() -> {
+            node.getLoop().executeTask(() -> {
                 changedShardIds.remove(shardId);
                 shardListener.accept(shardId);
             });
@@ -51,7 +51,7 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public void produce(long connectionId, int topicId, List<ProducedBatch> batches) {
+    public void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
         Map<Integer, List<ProducedBatch>> batchesByShardId = new TreeMap<>();
         for (ProducedBatch batch : batches) {
             TopicInfo topic = findTopic(topicId, batch.partition());
@@ -75,7 +75,7 @@ final class LocalPartitionService implements PartitionService {
         } else if (!shard.hasSpace()) {
             refuseBatches(batches, Status.NO_SPACE);
         } else {
-            writer.produce(connectionId, batches);
+            writer.appendBatches(connectionId, batches);
         }
     }
 
@@ -105,7 +105,7 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
-    public void read(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback) {
+    public void readPartition(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback) {
         Leader leader = findLeader(topicId, partition);
         if (leader == null) {
             callback.accept(new ReadResult(explainMissingLeader(topicId, partition), Unpooled.EMPTY_BUFFER));
@@ -164,7 +164,7 @@ final class LocalPartitionService implements PartitionService {
     @Override
     public void requestCoordinator(
             LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback) {
-        coordinatorRequests.send(requestFactory, callback);
+        coordinatorRequests.sendRequest(requestFactory, callback);
     }
 
     private @Nullable TopicInfo findTopic(int topicId, int partition) {

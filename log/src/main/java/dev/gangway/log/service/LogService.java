@@ -51,7 +51,7 @@ public final class LogService implements CoordinatorSession.Listener {
         this.config = config;
         this.disk = disk;
         node = new LocalNode(config.nodeId(), environment);
-        services = NodeServices.create(node, disk, config.diskLimitBytes());
+        services = NodeServices.createServices(node, disk, config.diskLimitBytes());
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
         coordinator = new CoordinatorClient(environment, config.coordinators(), this);
         coordinatorRequests = new CoordinatorRequests(node, coordinator);
@@ -60,7 +60,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     /** Reads the data directory and binds the port. It writes nothing before the first assignment. */
     public void start() throws IOException {
-        metadata = NodeMetadata.read(disk);
+        metadata = NodeMetadata.readFrom(disk);
         metadataWritten = true;
         upgrading = metadata != null && metadata.formatVersion() < Envelope.FORMAT_VERSION;
         services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
@@ -69,18 +69,18 @@ public final class LogService implements CoordinatorSession.Listener {
                 .network()
                 .listen(config.address(), connection -> new InboundConnection(node, connection, shards));
         coordinator.start();
-        node.getLoop().execute(this::tick);
+        node.getLoop().executeTask(this::handleTick);
     }
 
     public PartitionService getPartitionService() {
         return partitionService;
     }
 
-    private void tick() {
-        node.getLoop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::tick);
-        services.peers().tick();
-        services.clock().tick();
-        shards.tick();
+    private void handleTick() {
+        node.getLoop().scheduleTask(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
+        services.peers().pingPeers();
+        services.clock().updateOffset();
+        shards.handleTick();
         coordinatorRequests.expireRequests();
         if (tickCount++ % (CoordinatorSession.HEARTBEAT_INTERVAL_MS / TICK_MS) == 0) {
             sendHeartbeat();
@@ -89,7 +89,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     @Override
     public void onConnect() {
-        coordinator.send(new NodeMessage.RegisterLogNode(
+        coordinator.sendMessage(new NodeMessage.RegisterLogNode(
                 config.nodeId(),
                 node.getIncarnation(),
                 config.host(),
@@ -107,7 +107,7 @@ public final class LogService implements CoordinatorSession.Listener {
         } else if (message instanceof CoordinatorMessage.LogAssignment assignment) {
             applyAssignment(assignment);
         } else if (message instanceof CoordinatorMessage.Reply reply) {
-            coordinatorRequests.complete(reply);
+            coordinatorRequests.completeRequest(reply);
         } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
             services.clock().setCoordinatorTime(heartbeat.wallClockMs());
         }
@@ -143,7 +143,7 @@ public final class LogService implements CoordinatorSession.Listener {
         }
         node.setTopology(topology);
         services.clock().setNodeCount(topology.nodes().size());
-        services.clock().tick();
+        services.clock().updateOffset();
         services.peers().updatePeers();
         services.outages().updateTopology();
         shards.applyAssignment(assignment, current);
@@ -156,7 +156,7 @@ public final class LogService implements CoordinatorSession.Listener {
             return;
         }
         writingMetadata = true;
-        written.write(disk, error -> {
+        written.writeTo(disk, error -> {
             writingMetadata = false;
             if (error == null) {
                 metadataWritten = written.equals(metadata);
@@ -181,7 +181,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 && shard.getReplica()
                         .hasChangedSince(lastReports.get(shard.getInfo().id()))) {
             heartbeatScheduled = true;
-            node.getLoop().execute(this::sendHeartbeat);
+            node.getLoop().executeTask(this::sendHeartbeat);
         }
     }
 
@@ -191,7 +191,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 shards.getReplicas().stream().map(Replica::createReport).toList();
         lastReports.clear();
         reports.forEach(report -> lastReports.put(report.shardId(), report));
-        coordinator.send(new NodeMessage.LogHeartbeat(
+        coordinator.sendMessage(new NodeMessage.LogHeartbeat(
                 node.getLoop().getCurrentTimeMs(),
                 services.budget()
                         .getFreeBytes(reports.stream()

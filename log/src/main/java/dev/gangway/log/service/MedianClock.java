@@ -69,11 +69,11 @@ final class MedianClock {
                         ? fresh
                         : old);
         if (previousMedian == null) {
-            tick();
+            updateOffset();
         }
     }
 
-    void tick() {
+    void updateOffset() {
         long nowNs = loop.getNanoTime();
         sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
         if (alone || !sampleByPeer.isEmpty()) {

@@ -16,7 +16,7 @@ record NodeServices(
         AbsentProducers absentProducers,
         DiskBudget budget,
         PeerMonitor peers) {
-    static NodeServices create(LocalNode node, Disk disk, long diskLimitBytes) {
+    static NodeServices createServices(LocalNode node, Disk disk, long diskLimitBytes) {
         MedianClock clock = new MedianClock(node.getLoop());
         OutageDetector outages = new OutageDetector(node);
         AbsentProducers absentProducers = new AbsentProducers(node);

@@ -75,7 +75,7 @@ final class OutageDetector {
         return shard;
     }
 
-    void tick(int[] localAvailableShardIds) {
+    void updateAvailability(int[] localAvailableShardIds) {
         if (isPaused()) {
             disruptionCount++;
         }

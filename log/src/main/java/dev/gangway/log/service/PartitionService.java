@@ -25,12 +25,12 @@ public interface PartitionService {
      *
      * @param connectionId identifies the producer if a batch has no producer id
      */
-    void produce(long connectionId, int topicId, List<ProducedBatch> batches);
+    void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches);
 
     /** Appends a request of one batch, of which it takes ownership. */
-    default void produce(
+    default void appendBatch(
             long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
-        produce(connectionId, topicId, List.of(new ProducedBatch(partition, batch, callback)));
+        appendBatches(connectionId, topicId, List.of(new ProducedBatch(partition, batch, callback)));
         batch.release();
     }
 
@@ -48,7 +48,7 @@ public interface PartitionService {
      * Reads visible batches, from the one that contains {@code offset}. Only the first batch may exceed {@code maxBytes}.
      * Never waits for new data.
      */
-    void read(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback);
+    void readPartition(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback);
 
     /** Finds the first visible batch with a timestamp of at least {@code timestampMs}. */
     void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback);

@@ -11,14 +11,14 @@ import java.util.List;
 
 /** Sends the one response to a worker's request. */
 record Responder(ByteBufAllocator allocator, Connection connection, long requestId) {
-    void send(LogResponse response) {
-        connection.send(LogResponse.CODEC.encode(allocator, response));
+    void sendResponse(LogResponse response) {
+        connection.sendFrame(LogResponse.CODEC.encodeMessage(allocator, response));
     }
 
     /** Takes ownership of {@code payloads}, which follow the response in order. */
-    void send(LogResponse response, List<ByteBuf> payloads) {
+    void sendResponse(LogResponse response, List<ByteBuf> payloads) {
         List<ByteBuf> parts = new ArrayList<>(payloads.size() + 1);
-        parts.add(LogResponse.CODEC.encode(allocator, response));
+        parts.add(LogResponse.CODEC.encodeMessage(allocator, response));
         for (ByteBuf payload : payloads) {
             if (payload.isReadable()) {
                 parts.add(payload);
@@ -26,11 +26,11 @@ record Responder(ByteBufAllocator allocator, Connection connection, long request
                 payload.release();
             }
         }
-        connection.send(Buffers.concatenate(allocator, parts));
+        connection.sendFrame(Buffers.concatenateBuffers(allocator, parts));
     }
 
     void sendFailure(LogResponse.Code code, String detail) {
-        send(new LogResponse.Failure(requestId, code, detail));
+        sendResponse(new LogResponse.Failure(requestId, code, detail));
     }
 
     void sendRetry(String detail) {

@@ -83,8 +83,8 @@ final class RetentionPolicy {
                             first.getBasePosition(),
                             first.getDataPosition(),
                             segments.get(trimCount - 1).getEndBounds())
-                    .write(entry);
-            leader.append(entry);
+                    .writeTo(entry);
+            leader.appendEntry(entry);
         } else if (index.getOpenSegment().getFirstBatchClockMs() <= nowMs - getSegmentMs()) {
             leader.rollSegment();
         }

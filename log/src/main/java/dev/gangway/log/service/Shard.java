@@ -54,11 +54,11 @@ final class Shard {
         replica = new Replica(services.node(), info, files, segmentBytes, healthy, this::handleChange);
     }
 
-    void assign(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
+    void applyAssignment(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
         topics = shardTopics;
         retention = new RetentionPolicy(info, shardTopics, pins);
         updateSpace();
-        replica.assign(info);
+        replica.applyAssignment(info);
     }
 
     /** Ignores a commit that is older than the newest known one. */
@@ -105,15 +105,15 @@ final class Shard {
         }
     }
 
-    void tick() {
-        replica.tick();
+    void handleTick() {
+        replica.handleTick();
         if (replica.getLeader() != null) {
             handleChange();
         }
         waitingRequests.expireRequests();
         replicateCommit();
         if (inputWriter != null) {
-            inputWriter.tick();
+            inputWriter.handleTick();
         }
         Leader leader = getServingLeader();
         if (leader != null && services.node().getElapsedMs(retentionNs) >= RETENTION_INTERVAL_MS) {

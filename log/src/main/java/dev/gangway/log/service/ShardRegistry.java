@@ -95,7 +95,7 @@ final class ShardRegistry implements PeerHandler.Node {
     private void assignShard(ShardInfo info, List<TopicInfo> topics, List<RetentionPin> pins) {
         Shard existing = shards.get(info.id());
         if (existing != null) {
-            existing.assign(info, topics, pins);
+            existing.applyAssignment(info, topics, pins);
             return;
         }
         boolean healthy =
@@ -103,7 +103,7 @@ final class ShardRegistry implements PeerHandler.Node {
         ShardFiles files = filesByShardId.computeIfAbsent(info.id(), id -> new ShardFiles(disk, id));
         Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, changeListener);
         shards.put(info.id(), shard);
-        shard.assign(info, topics, pins);
+        shard.applyAssignment(info, topics, pins);
         shard.getReplica().start();
     }
 
@@ -122,7 +122,7 @@ final class ShardRegistry implements PeerHandler.Node {
             LOGGER.error("Cannot delete shardId={}: {}", shardId, error.toString());
             deletingShardIds.remove(shardId);
         });
-        files.drain(() -> files.deleteAll(() -> {
+        files.drainMutations(() -> files.deleteAll(() -> {
             filesByShardId.remove(shardId);
             deletingShardIds.remove(shardId);
         }));
@@ -136,11 +136,11 @@ final class ShardRegistry implements PeerHandler.Node {
         }
     }
 
-    void tick() {
-        services.budget().update(getReplicas());
-        services.outages().tick(findAvailableShardIds());
-        services.absentProducers().tick(findAbsentProducerIds());
-        shards.values().forEach(Shard::tick);
+    void handleTick() {
+        services.budget().updateUsage(getReplicas());
+        services.outages().updateAvailability(findAvailableShardIds());
+        services.absentProducers().updateReports(findAbsentProducerIds());
+        shards.values().forEach(Shard::handleTick);
         divideCache();
     }
 

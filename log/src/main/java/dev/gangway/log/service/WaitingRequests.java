@@ -19,7 +19,7 @@ final class WaitingRequests {
         /** Returns false if the request must wait. */
         boolean tryComplete();
 
-        void reject();
+        void rejectRequest();
 
         int getPayloadBytes();
     }
@@ -30,12 +30,12 @@ final class WaitingRequests {
         this.node = node;
     }
 
-    void submit(Request request) {
+    void submitRequest(Request request) {
         if (request.tryComplete()) {
             return;
         }
         if (waiters.size() >= MAX_REQUEST_COUNT || payloadBytes >= MAX_PAYLOAD_BYTES) {
-            request.reject();
+            request.rejectRequest();
         } else {
             waiters.add(new Waiter(request, request.getPayloadBytes(), node.getNanoTime()));
             payloadBytes += request.getPayloadBytes();
@@ -72,6 +72,6 @@ final class WaitingRequests {
     private void rejectOldest() {
         Waiter waiter = waiters.removeFirst();
         payloadBytes -= waiter.payloadBytes;
-        waiter.request.reject();
+        waiter.request.rejectRequest();
     }
 }

@@ -11,7 +11,7 @@ public final class Buffers {
     private Buffers() {}
 
     /** Joins {@code parts} without a copy, and takes ownership of them. */
-    public static ByteBuf concatenate(ByteBufAllocator allocator, List<ByteBuf> parts) {
+    public static ByteBuf concatenateBuffers(ByteBufAllocator allocator, List<ByteBuf> parts) {
         if (parts.size() == 1) {
             return parts.get(0);
         }

@@ -24,7 +24,7 @@ public final class Entries {
     private Entries() {}
 
     /** Returns a buffer to which the caller appends the body. */
-    public static ByteBuf allocate(ByteBufAllocator allocator, EntryType type, int bodyBytes) {
+    public static ByteBuf allocateEntry(ByteBufAllocator allocator, EntryType type, int bodyBytes) {
         return allocator
                 .buffer(HEADER_BYTES + bodyBytes)
                 .writerIndex(HEADER_BYTES)
@@ -32,9 +32,9 @@ public final class Entries {
     }
 
     /** Completes the header. The entry is immutable afterwards. */
-    public static void seal(ByteBuf entry, long position, long term, long clockMs) {
+    public static void sealEntry(ByteBuf entry, long position, long term, long clockMs) {
         entry.setLong(POSITION_OFFSET, position).setLong(TERM_OFFSET, term).setLong(CLOCK_OFFSET, clockMs);
-        Envelope.seal(entry);
+        Envelope.sealBuffer(entry);
     }
 
     public static EntryType getType(ByteBuf entry) {

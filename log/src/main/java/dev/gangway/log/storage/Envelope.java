@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 public final class Envelope {
     public static final int HEADER_BYTES = 9;
 
-    /** Version 2 added the forgotten producers to a snapshot, and several batches to an input entry. */
+    /** Version 2 added the evicted producers to a snapshot, and several batches to an input entry. */
     public static final int FORMAT_VERSION = 2;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
@@ -18,7 +18,7 @@ public final class Envelope {
     private Envelope() {}
 
     /** Fills in the prefix of the structure that spans from index 0 to the writer index. */
-    public static void seal(ByteBuf buffer) {
+    public static void sealBuffer(ByteBuf buffer) {
         int size = buffer.writerIndex();
         buffer.setInt(0, size).setByte(VERSION_OFFSET, FORMAT_VERSION);
         buffer.setInt(CRC_OFFSET, computeCrc(buffer, VERSION_OFFSET, size - VERSION_OFFSET));

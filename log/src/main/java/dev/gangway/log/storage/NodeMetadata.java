@@ -19,7 +19,7 @@ public record NodeMetadata(int formatVersion, String clusterId, long topologyVer
     private static final int MAX_BYTES = 4096;
 
     /** Returns null if the file is missing or damaged. Throws if an unknown format version wrote the directory. */
-    public static @Nullable NodeMetadata read(Disk disk) throws IOException {
+    public static @Nullable NodeMetadata readFrom(Disk disk) throws IOException {
         if (!disk.listDirectory("").contains(PATH)) {
             return null;
         }
@@ -44,13 +44,13 @@ public record NodeMetadata(int formatVersion, String clusterId, long topologyVer
     }
 
     /** Writes the current format version, whatever {@link #formatVersion} is. */
-    public void write(Disk disk, Disk.Callback callback) {
+    public void writeTo(Disk disk, Disk.Callback callback) {
         ByteBuf data = Unpooled.buffer()
                 .writeZero(Envelope.HEADER_BYTES)
                 .writeLong(topologyVersion)
                 .writeLong(diskBytes);
         data.writeCharSequence(clusterId, StandardCharsets.UTF_8);
-        Envelope.seal(data);
-        disk.replace(PATH, data, callback);
+        Envelope.sealBuffer(data);
+        disk.replaceFile(PATH, data, callback);
     }
 }

@@ -26,7 +26,7 @@ public final class ResultCollector<T> {
         remainingCount = count;
     }
 
-    public void complete(int index, @Nullable T result) {
+    public void setResult(int index, @Nullable T result) {
         results.set(index, result);
         if (--remainingCount > 0) {
             return;

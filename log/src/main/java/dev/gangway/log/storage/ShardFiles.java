@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * position BASE. The disk orders mutations per directory, so with a directory for each segment, neither an index write
  * nor a deletion delays an append.
  *
- * <p>The callback of a mutation runs only on success, and only if {@link #drain} was not called in between.
+ * <p>The callback of a mutation runs only on success, and only if {@link #drainMutations} was not called in between.
  */
 public final class ShardFiles {
     private static final String ROOT = "shards";
@@ -89,7 +89,7 @@ public final class ShardFiles {
     }
 
     /** Cancels the callbacks of pending mutations and of an earlier drain, and runs {@code callback} once none is left. */
-    public void drain(Runnable callback) {
+    public void drainMutations(Runnable callback) {
         generation++;
         drainCallback = callback;
         completeDrain();
@@ -115,7 +115,7 @@ public final class ShardFiles {
         if (paddedOffset > endOffset) {
             parts.add(PADDING.slice(0, (int) (paddedOffset - endOffset)));
         }
-        writeDurably(base, position, Buffers.concatenate(allocator, parts), callback);
+        writeDurably(base, position, Buffers.concatenateBuffers(allocator, parts), callback);
     }
 
     private void createSegment(long base) {
@@ -123,7 +123,7 @@ public final class ShardFiles {
         sizeByBase.put(base, spare == null ? 0 : spare.sizeBytes());
         if (spare != null) {
             Disk.Callback tracked = trackMutation(() -> {});
-            disk.move(spare.path(), getLogPath(base), error -> {
+            disk.moveFile(spare.path(), getLogPath(base), error -> {
                 if (error != null) {
                     sizeByBase.replace(base, 0L);
                     spareFiles.deleteFile(spare.path());
@@ -144,15 +144,15 @@ public final class ShardFiles {
     }
 
     public void syncSegment(long base, Runnable callback) {
-        disk.sync(getLogPath(base), trackMutation(callback));
+        disk.syncFile(getLogPath(base), trackMutation(callback));
     }
 
     /** Shortens the segment to at most {@code maxSize}, and deletes its index. */
     public void truncateSegment(long base, long maxSize, Runnable callback) {
         long size = sizeByBase.merge(base, maxSize, Math::min);
-        disk.delete(
+        disk.deletePath(
                 getIndexPath(base),
-                trackMutation(() -> disk.truncate(getLogPath(base), size, trackMutation(callback))));
+                trackMutation(() -> disk.truncateFile(getLogPath(base), size, trackMutation(callback))));
     }
 
     /** Like {@link #deleteSegment}, for a committed and synced segment, whose log file a later one may reuse. */
@@ -167,7 +167,7 @@ public final class ShardFiles {
 
     public void deleteSegment(long base, Runnable callback) {
         sizeByBase.put(base, 0L);
-        disk.delete(getSegmentDirectory(base), trackMutation(() -> {
+        disk.deletePath(getSegmentDirectory(base), trackMutation(() -> {
             sizeByBase.remove(base);
             callback.run();
         }));
@@ -176,8 +176,8 @@ public final class ShardFiles {
     /** Deletes the replica's directory. */
     public void deleteAll(Runnable callback) {
         sizeByBase.replaceAll((base, size) -> 0L);
-        spareFiles.clear();
-        disk.delete(directory, trackMutation(() -> {
+        spareFiles.deleteFiles();
+        disk.deletePath(directory, trackMutation(() -> {
             sizeByBase.clear();
             callback.run();
         }));
@@ -187,17 +187,17 @@ public final class ShardFiles {
     public void removeStaleBytes(long base, long endPosition) {
         if (sizeByBase.getOrDefault(base, 0L) > endPosition - base) {
             sizeByBase.put(base, endPosition - base);
-            disk.truncate(getLogPath(base), endPosition - base, trackMutation(() -> {}));
+            disk.truncateFile(getLogPath(base), endPosition - base, trackMutation(() -> {}));
         }
     }
 
     public void writeIndex(long base, ByteBuf data, Runnable callback) {
-        disk.replace(getIndexPath(base), data, trackMutation(callback));
+        disk.replaceFile(getIndexPath(base), data, trackMutation(callback));
     }
 
     /** {@code callback} owns the data, which is null after an error. */
     public void readIndex(long base, long offset, int length, Consumer<@Nullable ByteBuf> callback) {
-        disk.read(getIndexPath(base), offset, length, adaptRead(callback, error -> callback.accept(null)));
+        disk.readFile(getIndexPath(base), offset, length, adaptRead(callback, error -> callback.accept(null)));
     }
 
     /** Reads ranges of one segment, given as positions of the shard's log. The data is null after an error. */
@@ -238,7 +238,7 @@ public final class ShardFiles {
                 onData.accept(data.writerIndex(data.readerIndex() + validBytes));
             }
         };
-        disk.read(getLogPath(base), position - base, length, adaptRead(validate, onError));
+        disk.readFile(getLogPath(base), position - base, length, adaptRead(validate, onError));
     }
 
     private static Disk.ReadCallback adaptRead(Consumer<ByteBuf> dataCallback, Consumer<IOException> errorCallback) {

@@ -63,7 +63,7 @@ public final class ShardLog {
     }
 
     /** Takes ownership of a sealed entry that continues the log. */
-    public void append(ByteBuf entry) {
+    public void appendEntry(ByteBuf entry) {
         long position = Entries.getPosition(entry);
         if (isEmpty()) {
             syncedPosition = position;
@@ -74,16 +74,16 @@ public final class ShardLog {
             segmentBases.add(position);
         }
         endPosition = position + entry.readableBytes();
-        cache.add(entry, position);
+        cache.addEntry(entry, position);
     }
 
     /** Starts to write the entries that were appended so far. The flushes of one loop task share a write. */
-    public void flush() {
+    public void flushEntries() {
         flushedPosition = endPosition;
         if (!writing) {
             writing = true;
             writeStartNs = loop.getNanoTime();
-            loop.execute(this::writeEntries);
+            loop.executeTask(this::writeEntries);
         }
     }
 
@@ -111,8 +111,8 @@ public final class ShardLog {
     public void readEntries(long position, int maxBytes, Consumer<ByteBuf> callback) {
         if (closed || position < getStartPosition() || position >= endPosition) {
             callback.accept(Unpooled.EMPTY_BUFFER);
-        } else if (cache.contains(position)) {
-            callback.accept(Buffers.concatenate(allocator, cache.retainEntries(position, position + maxBytes)));
+        } else if (cache.containsPosition(position)) {
+            callback.accept(Buffers.concatenateBuffers(allocator, cache.retainEntries(position, position + maxBytes)));
         } else {
             Consumer<ByteBuf> complete = data -> {
                 if (!data.isReadable()) {
@@ -142,19 +142,19 @@ public final class ShardLog {
         }
         List<Integer> groupEnds = new ArrayList<>();
         for (int index = 0; index < positions.length; ) {
-            boolean cached = cache.contains(positions[index]);
+            boolean cached = cache.containsPosition(positions[index]);
             long limit = cached ? endPosition : findSegmentEnd(positions[index]);
             do {
                 index++;
             } while (index < positions.length
                     && positions[index] < limit
-                    && cache.contains(positions[index]) == cached);
+                    && cache.containsPosition(positions[index]) == cached);
             groupEnds.add(index);
         }
         ResultCollector<ByteBuf> collector = new ResultCollector<>(
                 groupEnds.size(),
                 ByteBuf::release,
-                parts -> callback.accept(parts == null ? null : Buffers.concatenate(allocator, parts)));
+                parts -> callback.accept(parts == null ? null : Buffers.concatenateBuffers(allocator, parts)));
         for (int group = 0; group < groupEnds.size(); group++) {
             int groupIndex = group;
             int from = group == 0 ? 0 : groupEnds.get(group - 1);
@@ -162,12 +162,12 @@ public final class ShardLog {
             readGroup(
                     Arrays.copyOfRange(positions, from, to),
                     Arrays.copyOfRange(lengths, from, to),
-                    data -> collector.complete(groupIndex, data));
+                    data -> collector.setResult(groupIndex, data));
         }
     }
 
     private void readGroup(long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
-        if (cache.contains(positions[0])) {
+        if (cache.containsPosition(positions[0])) {
             callback.accept(copyCachedRanges(positions, lengths));
             return;
         }
@@ -224,7 +224,7 @@ public final class ShardLog {
     }
 
     public boolean isCached(long position) {
-        return cache.contains(position);
+        return cache.containsPosition(position);
     }
 
     public boolean isEmpty() {

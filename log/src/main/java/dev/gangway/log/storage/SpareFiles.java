@@ -51,7 +51,7 @@ final class SpareFiles {
             return;
         }
         SpareFile file = new SpareFile(directory + "/" + PREFIX + nextFileNumber++, base, sizeBytes, nowNs);
-        disk.move(logPath, file.path, error -> {
+        disk.moveFile(logPath, file.path, error -> {
             if (error == null) {
                 files.add(file);
             } else {
@@ -76,11 +76,11 @@ final class SpareFiles {
 
     /** After an error the file stays until the next start. */
     void deleteFile(String path) {
-        disk.delete(path, error -> {});
+        disk.deletePath(path, error -> {});
     }
 
     /** The caller deletes the replica's directory. */
-    void clear() {
+    void deleteFiles() {
         files.clear();
         leftoverPaths.clear();
     }

@@ -39,7 +39,7 @@ final class TailCache {
     }
 
     /** Takes ownership of {@code entry}. */
-    void add(ByteBuf entry, long position) {
+    void addEntry(ByteBuf entry, long position) {
         int entryBytes = entry.readableBytes();
         ByteBuf chunk = openChunk;
         if (chunk == null || chunk.writableBytes() < entryBytes) {
@@ -48,7 +48,7 @@ final class TailCache {
                 addChunk(entry, position);
                 return;
             }
-            // Chunks grow with the cache, so a quiet shard or a follower holds little.
+            // Chunks grow with the cache, so a lightly loaded shard or a follower holds little.
             long capacity = Math.max(MIN_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, sizeBytes));
             chunk = allocator.buffer((int) Math.max(capacity, entryBytes));
             openChunk = chunk;
@@ -87,7 +87,7 @@ final class TailCache {
         }
     }
 
-    boolean contains(long position) {
+    boolean containsPosition(long position) {
         return firstIndex < endIndex && position >= positions[firstIndex];
     }
 

@@ -16,11 +16,11 @@ public record TermHistory(long[] terms, long[] startPositions) {
         }
     }
 
-    public static TermHistory read(ByteBuf input) {
+    public static TermHistory readFrom(ByteBuf input) {
         return new TermHistory(Buffers.readLongs(input), Buffers.readLongs(input));
     }
 
-    public void write(ByteBuf output) {
+    public void writeTo(ByteBuf output) {
         Buffers.writeLongs(output, terms);
         Buffers.writeLongs(output, startPositions);
     }

@@ -27,43 +27,43 @@ record DiscardingDisk(EventLoop loop) implements Disk {
     }
 
     @Override
-    public void read(String path, long position, int length, ReadCallback callback) {
-        loop.execute(() -> callback.onError(new NoSuchFileException(path)));
+    public void readFile(String path, long position, int length, ReadCallback callback) {
+        loop.executeTask(() -> callback.onError(new NoSuchFileException(path)));
     }
 
     @Override
     public void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback) {
-        read(path, 0, 0, callback);
+        readFile(path, 0, 0, callback);
     }
 
     @Override
-    public void write(String path, long position, ByteBuf data, Callback callback) {
+    public void writeFile(String path, long position, ByteBuf data, Callback callback) {
         data.release();
         completeMutation(callback);
     }
 
     @Override
-    public void sync(String path, Callback callback) {
+    public void syncFile(String path, Callback callback) {
         completeMutation(callback);
     }
 
     @Override
-    public void move(String source, String target, Callback callback) {
+    public void moveFile(String source, String target, Callback callback) {
         completeMutation(callback);
     }
 
     @Override
-    public void truncate(String path, long size, Callback callback) {
+    public void truncateFile(String path, long size, Callback callback) {
         completeMutation(callback);
     }
 
     @Override
-    public void replace(String path, ByteBuf data, Callback callback) {
-        write(path, 0, data, callback);
+    public void replaceFile(String path, ByteBuf data, Callback callback) {
+        writeFile(path, 0, data, callback);
     }
 
     @Override
-    public void delete(String path, Callback callback) {
+    public void deletePath(String path, Callback callback) {
         completeMutation(callback);
     }
 
@@ -78,6 +78,6 @@ record DiscardingDisk(EventLoop loop) implements Disk {
     }
 
     private void completeMutation(Callback callback) {
-        loop.execute(() -> callback.onComplete(null));
+        loop.executeTask(() -> callback.onComplete(null));
     }
 }

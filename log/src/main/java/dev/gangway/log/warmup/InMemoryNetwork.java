@@ -37,7 +37,7 @@ final class InMemoryNetwork implements Network {
         client.peer = server;
         server.peer = client;
         client.listener = listener;
-        loop.execute(() ->
+        loop.executeTask(() ->
                 server.listener = Objects.requireNonNull(acceptors.get(address)).apply(server));
         return client;
     }
@@ -55,12 +55,12 @@ final class InMemoryNetwork implements Network {
 
         /** A socket yields whole buffers and slices, and code that is compiled for one type is discarded at the other. */
         @Override
-        public void send(ByteBuf frame) {
+        public void sendFrame(ByteBuf frame) {
             ByteBuf copy = allocator.directBuffer(frame.readableBytes()).writeBytes(frame);
             frame.release();
             ByteBuf received = frameCount++ % 3 == 0 ? copy.retain() : copy.retainedSlice();
             copy.release();
-            loop.execute(() -> {
+            loop.executeTask(() -> {
                 if (peer.listener != null) {
                     peer.listener.onFrame(received);
                 }
@@ -79,7 +79,7 @@ final class InMemoryNetwork implements Network {
         @Override
         public void close() {
             listener = null;
-            loop.execute(() -> {
+            loop.executeTask(() -> {
                 Listener peerListener = peer.listener;
                 peer.listener = null;
                 if (peerListener != null) {

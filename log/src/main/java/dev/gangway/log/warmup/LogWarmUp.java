@@ -37,9 +37,9 @@ public final class LogWarmUp {
         this.network = network;
         requests = new SampleRequests(network.getAllocator());
         this.cluster = cluster;
-        producer = connect(ScratchCluster.LEADER.kafkaAddress(), frame -> {});
-        consumer = connect(ScratchCluster.LEADER.kafkaAddress(), this::checkRows);
-        worker = connect(ScratchCluster.LEADER.address(), this::handleLogResponse);
+        producer = openConnection(ScratchCluster.LEADER.kafkaAddress(), frame -> {});
+        consumer = openConnection(ScratchCluster.LEADER.kafkaAddress(), this::checkRows);
+        worker = openConnection(ScratchCluster.LEADER.address(), this::handleLogResponse);
     }
 
     /**
@@ -48,13 +48,13 @@ public final class LogWarmUp {
      */
     public static void start(EventLoop loop, ByteBufAllocator allocator, int roundCount, Runnable completionListener) {
         Network network = new InMemoryNetwork(loop, allocator);
-        loop.execute(() -> new ScratchCluster(
+        loop.executeTask(() -> new ScratchCluster(
                         new Environment(loop, network),
                         cluster -> new LogWarmUp(network, cluster, roundCount, completionListener).sendHandshake())
                 .start());
     }
 
-    private Connection connect(Address address, Consumer<ByteBuf> responseHandler) {
+    private Connection openConnection(Address address, Consumer<ByteBuf> responseHandler) {
         return network.connect(address, new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
@@ -94,7 +94,7 @@ public final class LogWarmUp {
 
     private void sendRequest(Connection connection, ByteBuf frame) {
         pendingResponseCount++;
-        connection.send(frame);
+        connection.sendFrame(frame);
     }
 
     private void checkRows(ByteBuf frame) {
@@ -104,7 +104,7 @@ public final class LogWarmUp {
     }
 
     private void handleLogResponse(ByteBuf frame) {
-        LogResponse response = LogResponse.CODEC.decode(frame);
+        LogResponse response = LogResponse.CODEC.decodeMessage(frame);
         if (response instanceof LogResponse.Failure failure) {
             throw new IllegalStateException("a request of round=" + round + " failed: " + failure.detail());
         } else if (response instanceof LogResponse.Appended && --pendingAppendCount == 0) {

@@ -99,7 +99,7 @@ final class SampleRequests {
         List<LogRequest.InputPosition> positions = streamPartitions(memberIndex)
                 .mapToObj(partition -> new LogRequest.InputPosition(partition, offset, 0, MAX_FETCH_BYTES))
                 .toList();
-        return LogRequest.CODEC.encode(
+        return LogRequest.CODEC.encodeMessage(
                 allocator, new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, positions));
     }
 
@@ -107,7 +107,7 @@ final class SampleRequests {
     ByteBuf encodeFetchChangelog(int round, int memberIndex) {
         int topicId = OUTPUT_TOPIC.id();
         int partition = memberIndex * PARTITIONS_PER_MEMBER;
-        return LogRequest.CODEC.encode(
+        return LogRequest.CODEC.encodeMessage(
                 allocator,
                 new LogRequest.FetchChangelog(
                         round, topicId, topicId, partition, ScratchCluster.ATTEMPT, round, round - 2, MAX_FETCH_BYTES));
@@ -117,7 +117,7 @@ final class SampleRequests {
         int topicId = OUTPUT_TOPIC.id();
         int[] partitions = streamPartitions(memberIndex).toArray();
         int[] topicIds = streamPartitions(memberIndex).map(partition -> topicId).toArray();
-        ByteBuf frame = LogRequest.CODEC.encode(
+        ByteBuf frame = LogRequest.CODEC.encodeMessage(
                 allocator,
                 new LogRequest.Append(
                         round, topicId, ScratchCluster.ATTEMPT, round + 1, memberIndex, round, topicIds, partitions));

@@ -65,7 +65,7 @@ final class ScratchCluster {
         environment.network().listen(COORDINATOR_ADDRESS, connection -> new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
-                handleMessage(connection, NodeMessage.CODEC.decode(frame));
+                handleMessage(connection, NodeMessage.CODEC.decodeMessage(frame));
             }
 
             @Override
@@ -131,6 +131,7 @@ final class ScratchCluster {
     }
 
     private void sendMessage(Connection connection, CoordinatorMessage message) {
-        connection.send(CoordinatorMessage.CODEC.encode(environment.network().getAllocator(), message));
+        connection.sendFrame(
+                CoordinatorMessage.CODEC.encodeMessage(environment.network().getAllocator(), message));
     }
 }

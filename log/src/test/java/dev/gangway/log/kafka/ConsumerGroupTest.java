@@ -51,11 +51,11 @@ class ConsumerGroupTest {
     @ValueSource(classes = {RangeAssignor.class, CooperativeStickyAssignor.class})
     void deliversEachRecordOnceWhileMembersJoinAndLeave(Class<?> assignor) throws Exception {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
-        try (KafkaConsumer<String, String> first = subscribe(assignor)) {
+        try (KafkaConsumer<String, String> first = subscribeConsumer(assignor)) {
             produceToEveryPartition("a");
             records.addAll(pollRecords(first, PARTITION_COUNT));
             first.commitSync();
-            try (KafkaConsumer<String, String> second = subscribe(assignor)) {
+            try (KafkaConsumer<String, String> second = subscribeConsumer(assignor)) {
                 produceToEveryPartition("b");
                 while (first.assignment().size() != 2
                         || second.assignment().size() != 2
@@ -76,7 +76,7 @@ class ConsumerGroupTest {
 
     @Test
     void keepsGenerationAndUncommittedPositionsWhenItsNodeFails() throws Exception {
-        try (KafkaConsumer<String, String> consumer = subscribe(RangeAssignor.class)) {
+        try (KafkaConsumer<String, String> consumer = subscribeConsumer(RangeAssignor.class)) {
             produceToEveryPartition("a");
             pollRecords(consumer, PARTITION_COUNT);
             int generation = consumer.groupMetadata().generationId();
@@ -88,7 +88,7 @@ class ConsumerGroupTest {
             assertThat(consumer.groupMetadata().generationId()).isEqualTo(generation);
             assertThat(describeGroup().members()).hasSize(1);
         }
-        try (KafkaConsumer<String, String> consumer = subscribe(RangeAssignor.class)) {
+        try (KafkaConsumer<String, String> consumer = subscribeConsumer(RangeAssignor.class)) {
             produceToEveryPartition("c");
             assertThat(pollRecords(consumer, PARTITION_COUNT))
                     .allMatch(record -> record.value().startsWith("c"));
@@ -108,14 +108,14 @@ class ConsumerGroupTest {
                             .partitionsToOffsetAndMetadata()
                             .get())
                     .isEqualTo(offsets);
-            try (KafkaConsumer<String, String> member = subscribe(RangeAssignor.class)) {
+            try (KafkaConsumer<String, String> member = subscribeConsumer(RangeAssignor.class)) {
                 assertThat(pollRecords(member, PARTITION_COUNT - 1)).noneMatch(record -> record.partition() == 0);
                 assertThatThrownBy(() -> standalone.commitSync(offsets)).isInstanceOf(CommitFailedException.class);
             }
         }
     }
 
-    private KafkaConsumer<String, String> subscribe(Class<?> assignor) {
+    private KafkaConsumer<String, String> subscribeConsumer(Class<?> assignor) {
         KafkaConsumer<String, String> consumer = fixture.createConsumer(Map.of(
                 "group.id",
                 "group",

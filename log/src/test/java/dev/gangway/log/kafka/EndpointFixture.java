@@ -48,7 +48,7 @@ final class EndpointFixture implements AutoCloseable {
             Address address = findFreeAddress();
             PartitionService service = cluster.addNode("log-" + index, address, environment.loop());
             KafkaEndpoint endpoint = new KafkaEndpoint("log-" + index, address, environment, service);
-            CompletableFuture.runAsync(endpoint::start, environment.loop()::execute)
+            CompletableFuture.runAsync(endpoint::start, environment.loop()::executeTask)
                     .join();
             runtimes.add(runtime);
             addresses.add(address);

@@ -155,13 +155,13 @@ final class InMemoryCluster {
         }
 
         @Override
-        public void produce(long connectionId, int topicId, List<ProducedBatch> batches) {
-            batches.forEach(batch -> produce(
+        public void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
+            batches.forEach(batch -> appendBatch(
                     connectionId, topicId, batch.partition(), batch.data().retain(), batch.callback()));
         }
 
         @Override
-        public void produce(
+        public void appendBatch(
                 long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
             if (getOffsetRange(topicId, partition).status() != Status.OK) {
                 batch.release();
@@ -169,8 +169,9 @@ final class InMemoryCluster {
                 return;
             }
             long timeMs = loop.getCurrentTimeMs();
-            ProduceResult result = new ProduceResult(Status.OK, appendBatch(topicId, partition, batch, timeMs), timeMs);
-            loop.schedule(loop.getRandom().nextLong(2_000_000), () -> callback.accept(result));
+            ProduceResult result = new ProduceResult(
+                    Status.OK, InMemoryCluster.this.appendBatch(topicId, partition, batch, timeMs), timeMs);
+            loop.scheduleTask(loop.getRandom().nextLong(2_000_000), () -> callback.accept(result));
         }
 
         @Override
@@ -192,7 +193,7 @@ final class InMemoryCluster {
         }
 
         @Override
-        public void read(int topicId, int index, long offset, int maxBytes, Consumer<ReadResult> callback) {
+        public void readPartition(int topicId, int index, long offset, int maxBytes, Consumer<ReadResult> callback) {
             ByteBuf batches = Unpooled.directBuffer();
             Status status = Status.OK;
             synchronized (InMemoryCluster.this) {
@@ -216,7 +217,7 @@ final class InMemoryCluster {
             if (loop.getRandom().nextBoolean()) {
                 callback.accept(result);
             } else {
-                loop.execute(() -> callback.accept(result));
+                loop.executeTask(() -> callback.accept(result));
             }
         }
 
@@ -239,14 +240,14 @@ final class InMemoryCluster {
         @Override
         public void setShardListener(IntConsumer listener) {
             synchronized (InMemoryCluster.this) {
-                shardListeners.add(shardId -> loop.execute(() -> listener.accept(shardId)));
+                shardListeners.add(shardId -> loop.executeTask(() -> listener.accept(shardId)));
             }
         }
 
         @Override
         public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {
             Reply reply = applyRequest(requestFactory.apply(0));
-            loop.execute(() -> callback.accept(reply));
+            loop.executeTask(() -> callback.accept(reply));
         }
     }
 }

@@ -29,19 +29,19 @@ final class RawClient implements Connection.Listener {
     }
 
     /** Encodes a request whose response {@link #takeResponse} will expect. */
-    byte[] encode(ApiMessage body, int version) {
+    byte[] encodeRequest(ApiMessage body, int version) {
         RequestHeader header =
                 new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, "test", nextCorrelationId++);
         requestHeaders.add(header);
         return Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), body, (short) version));
     }
 
-    void send(ApiMessage body, int version) {
-        send(encode(body, version));
+    void sendRequest(ApiMessage body, int version) {
+        sendFrame(encodeRequest(body, version));
     }
 
-    void send(byte[] frame) {
-        connection.send(Unpooled.wrappedBuffer(frame));
+    void sendFrame(byte[] frame) {
+        connection.sendFrame(Unpooled.wrappedBuffer(frame));
     }
 
     /** Fails if the correlation id is not that of the oldest unanswered request. */

@@ -66,11 +66,11 @@ class WireProtocolTest {
 
     @Test
     void answersPipelinedRequestsInOrder() {
-        RawClient client = connect();
+        RawClient client = connectClient();
         for (int index = 0; index < 3000; index++) {
-            client.send(createProduce(-1, 0, 10), 8);
+            client.sendRequest(createProduce(-1, 0, 10), 8);
         }
-        client.send(new MetadataRequestData(), 8);
+        client.sendRequest(new MetadataRequestData(), 8);
         waitForResponses(client, 3001);
         for (int index = 0; index < 3000; index++) {
             ProduceResponseData response = client.takeResponse(ProduceResponseData.class);
@@ -87,11 +87,11 @@ class WireProtocolTest {
 
     @Test
     void appendsEverythingThatWasSentWithoutAcksBeforeTheClose() {
-        RawClient producer = connect();
-        producer.send(new MetadataRequestData(), 8);
+        RawClient producer = connectClient();
+        producer.sendRequest(new MetadataRequestData(), 8);
         waitForResponses(producer, 1);
         for (int index = 0; index < 3000; index++) {
-            producer.send(createProduce(0, 0, 10), 8);
+            producer.sendRequest(createProduce(0, 0, 10), 8);
         }
         producer.connection.close();
         simulator.runFor(Duration.ofSeconds(1));
@@ -101,11 +101,11 @@ class WireProtocolTest {
 
     @Test
     void longPollReadsOnlyThePartitionThatReceivedData() {
-        RawClient consumer = connect();
-        consumer.send(createFetch(), 11);
+        RawClient consumer = connectClient();
+        consumer.sendRequest(createFetch(), 11);
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(consumer.getResponseCount()).isZero();
-        connect().send(createProduce(-1, 599, 10), 8);
+        connectClient().sendRequest(createProduce(-1, 599, 10), 8);
         waitForResponses(consumer, 1);
         assertThat(consumer.takeResponse(FetchResponseData.class)
                         .responses()
@@ -120,19 +120,19 @@ class WireProtocolTest {
 
     @Test
     void longPollEndsForAMetadataRequestBehindIt() {
-        RawClient consumer = connect();
-        consumer.send(createFetch(), 11);
-        consumer.send(new MetadataRequestData(), 8);
+        RawClient consumer = connectClient();
+        consumer.sendRequest(createFetch(), 11);
+        consumer.sendRequest(new MetadataRequestData(), 8);
         waitForResponses(consumer, 2);
         assertThat(consumer.takeResponse(FetchResponseData.class).errorCode()).isZero();
     }
 
     @Test
     void fetchReturnsTheFirstBatchWhateverItsLimit() {
-        RawClient client = connect();
-        client.send(createProduce(-1, 1, 100_000), 8);
-        client.send(createProduce(-1, 2, 100_000), 8);
-        client.send(createFetch().setMaxBytes(1), 11);
+        RawClient client = connectClient();
+        client.sendRequest(createProduce(-1, 1, 100_000), 8);
+        client.sendRequest(createProduce(-1, 2, 100_000), 8);
+        client.sendRequest(createFetch().setMaxBytes(1), 11);
         waitForResponses(client, 3);
         client.takeResponse(ProduceResponseData.class);
         client.takeResponse(ProduceResponseData.class);
@@ -146,12 +146,12 @@ class WireProtocolTest {
 
     @Test
     void stopsServingAClientThatDoesNotReadItsResponses() {
-        RawClient client = connect();
-        client.send(createProduce(-1, 0, 500_000), 8);
+        RawClient client = connectClient();
+        client.sendRequest(createProduce(-1, 0, 500_000), 8);
         waitForResponses(client, 1);
         client.connection.setReadEnabled(false);
         for (int index = 0; index < 100; index++) {
-            client.send(createFetch(), 11);
+            client.sendRequest(createFetch(), 11);
         }
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(cluster.getReadCount()).isLessThan(30);
@@ -161,20 +161,20 @@ class WireProtocolTest {
 
     @Test
     void boundsTheResponsesOfAllClientsAndDisconnectsThoseThatDoNotRead() {
-        RawClient producer = connect();
+        RawClient producer = connectClient();
         for (int partition = 0; partition < 8; partition++) {
-            call(producer, createProduce(-1, partition, 1_000_000), 8, ProduceResponseData.class);
+            sendAndReceive(producer, createProduce(-1, partition, 1_000_000), 8, ProduceResponseData.class);
         }
         List<RawClient> stalledClients =
-                Stream.generate(this::connect).limit(100).toList();
+                Stream.generate(this::connectClient).limit(100).toList();
         for (RawClient client : stalledClients) {
             client.connection.setReadEnabled(false);
-            client.send(createFetch(), 11);
+            client.sendRequest(createFetch(), 11);
         }
         simulator.runFor(Duration.ofMillis(500));
         assertThat(cluster.getReadCount()).isLessThan(300);
 
-        assertThat(call(connect(), createFetch(), 11, FetchResponseData.class)
+        assertThat(sendAndReceive(connectClient(), createFetch(), 11, FetchResponseData.class)
                         .responses()
                         .get(0)
                         .partitions())
@@ -184,8 +184,8 @@ class WireProtocolTest {
 
     @Test
     void answersAnUnknownApiVersionsVersionWithTheSupportedRange() {
-        RawClient client = connect();
-        client.send(ByteBuffer.wrap(client.encode(new ApiVersionsRequestData(), 0))
+        RawClient client = connectClient();
+        client.sendFrame(ByteBuffer.wrap(client.encodeRequest(new ApiVersionsRequestData(), 0))
                 .putShort(2, (short) 99)
                 .array());
         waitForResponses(client, 1);
@@ -196,68 +196,69 @@ class WireProtocolTest {
 
     @Test
     void closesTheConnectionOfAnOversizedRequest() {
-        RawClient client = connect();
-        client.send(Arrays.copyOf(client.encode(new MetadataRequestData(), 8), 2 << 20));
+        RawClient client = connectClient();
+        client.sendFrame(Arrays.copyOf(client.encodeRequest(new MetadataRequestData(), 8), 2 << 20));
         simulator.runUntil(client::isClosed, Duration.ofSeconds(1));
         assertThat(client.getResponseCount()).isZero();
     }
 
     @Test
     void closesTheConnectionOfANameThatCannotBeEchoed() {
-        RawClient client = connect();
+        RawClient client = connectClient();
         MetadataRequestData request = new MetadataRequestData()
                 .setTopics(
                         List.of(new MetadataRequestData.MetadataRequestTopic().setName("a".repeat(Short.MAX_VALUE))));
-        byte[] frame = client.encode(request, 8);
+        byte[] frame = client.encodeRequest(request, 8);
         Arrays.fill(frame, 100, 200, (byte) 0xff);
-        client.send(frame);
+        client.sendFrame(frame);
         simulator.runUntil(client::isClosed, Duration.ofSeconds(1));
         assertThat(client.getResponseCount()).isZero();
     }
 
     @Test
     void rebalancesWithoutAMemberWhoseSessionExpires() {
-        RawClient first = connect();
-        JoinGroupResponseData firstJoin = call(first, createJoin(), 3, JoinGroupResponseData.class);
-        call(first, createSync(firstJoin.memberId(), 1), 2, SyncGroupResponseData.class);
-        RawClient second = connect();
-        second.send(createJoin(), 3);
+        RawClient first = connectClient();
+        JoinGroupResponseData firstJoin = sendAndReceive(first, createJoin(), 3, JoinGroupResponseData.class);
+        sendAndReceive(first, createSync(firstJoin.memberId(), 1), 2, SyncGroupResponseData.class);
+        RawClient second = connectClient();
+        second.sendRequest(createJoin(), 3);
         simulator.runFor(Duration.ofSeconds(5));
         assertThat(second.getResponseCount()).isZero();
         simulator.runFor(Duration.ofSeconds(2));
         JoinGroupResponseData secondJoin = second.takeResponse(JoinGroupResponseData.class);
         assertThat(secondJoin.members()).hasSize(1);
         assertThat(secondJoin.leader()).isEqualTo(secondJoin.memberId());
-        assertThat(call(first, createHeartbeat(firstJoin.memberId(), 1), 2, HeartbeatResponseData.class)
+        assertThat(sendAndReceive(first, createHeartbeat(firstJoin.memberId(), 1), 2, HeartbeatResponseData.class)
                         .errorCode())
                 .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     }
 
     @Test
     void malformedRequestsAffectNoOtherConnection() {
-        RawClient validClient = connect();
+        RawClient validClient = connectClient();
         ApiVersionsResponseData versions =
-                call(validClient, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+                sendAndReceive(validClient, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
         List<ApiMessage> validRequests = createValidRequests();
         assertThat(validRequests).hasSameSizeAs(versions.apiKeys());
         Random random = new Random(1);
-        RawClient fuzzer = connect();
+        RawClient fuzzer = connectClient();
         int closeCount = 0;
         for (int round = 0; round < Integer.getInteger("fuzzRounds", 10_000); round++) {
             ApiMessage request = validRequests.get(random.nextInt(validRequests.size()));
             int version = random.nextInt(
                     ApiKeys.forId(request.apiKey()).oldestVersion(),
                     versions.apiKeys().find(request.apiKey()).maxVersion() + 1);
-            fuzzer.send(mutate(fuzzer.encode(request, version), random));
+            fuzzer.sendFrame(mutateBytes(fuzzer.encodeRequest(request, version), random));
             simulator.runFor(Duration.ofMillis(20));
             closeCount += fuzzer.isClosed() ? 1 : 0;
             if (fuzzer.isClosed() || round % 10 == 0) {
                 fuzzer.connection.close();
-                fuzzer = connect();
+                fuzzer = connectClient();
             }
         }
         assertThat(closeCount).isGreaterThan(1000);
-        ProduceResponseData response = call(validClient, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
+        ProduceResponseData response =
+                sendAndReceive(validClient, createProduce(-1, 0, 10), 8, ProduceResponseData.class);
         assertThat(response.responses()
                         .iterator()
                         .next()
@@ -267,7 +268,7 @@ class WireProtocolTest {
                 .isZero();
     }
 
-    private static byte[] mutate(byte[] frame, Random random) {
+    private static byte[] mutateBytes(byte[] frame, Random random) {
         int[] boundaryValues = {-1, 0, 1, Integer.MAX_VALUE, Integer.MIN_VALUE, Short.MAX_VALUE};
         int index = random.nextInt(frame.length - Integer.BYTES);
         int value = boundaryValues[random.nextInt(boundaryValues.length)];
@@ -377,12 +378,13 @@ class WireProtocolTest {
                 .setGenerationId(generation);
     }
 
-    private RawClient connect() {
+    private RawClient connectClient() {
         return new RawClient(clientEnvironment, ADDRESS);
     }
 
-    private <T extends ApiMessage> T call(RawClient client, ApiMessage request, int version, Class<T> responseType) {
-        client.send(request, version);
+    private <T extends ApiMessage> T sendAndReceive(
+            RawClient client, ApiMessage request, int version, Class<T> responseType) {
+        client.sendRequest(request, version);
         waitForResponses(client, 1);
         return client.takeResponse(responseType);
     }

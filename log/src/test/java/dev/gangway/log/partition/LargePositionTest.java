@@ -40,7 +40,7 @@ class LargePositionTest implements ShardLog.Listener {
         ShardStore store = loadStore(host.start());
         appendEntry(store, createFirstSnapshot(firstOffset), boundary - 2_000, boundary);
         for (int index = 0; index < BATCH_COUNT; index++) {
-            ByteBuf batch = TestBatches.create(-1, -1, -1, RECORDS_PER_BATCH, index, index, 0)
+            ByteBuf batch = TestBatches.createBatch(-1, -1, -1, RECORDS_PER_BATCH, index, index, 0)
                     .setLong(RecordBatches.BASE_OFFSET_OFFSET, firstOffset + (long) index * RECORDS_PER_BATCH)
                     .setInt(RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
             ByteBuf entry = allocateEntry(EntryType.INPUT_BATCHES)
@@ -82,31 +82,31 @@ class LargePositionTest implements ShardLog.Listener {
     /** The state of a shard with one partition, whose records before {@code endOffset} are deleted. */
     private static ByteBuf createFirstSnapshot(long endOffset) {
         ByteBuf entry = allocateEntry(EntryType.SEGMENT_START);
-        TermHistory.EMPTY.write(entry);
+        TermHistory.EMPTY.writeTo(entry);
         for (long value : new long[] {PartitionTable.toKey(TOPIC_ID, 0), endOffset, endOffset, 0}) {
             Buffers.writeLongs(entry, new long[] {value});
         }
-        new ProducerTable().write(entry);
-        new JobProgress().write(entry);
-        LogStart.createInitial().write(entry);
+        new ProducerTable().writeTo(entry);
+        new JobProgress().writeTo(entry);
+        LogStart.createInitial().writeTo(entry);
         return entry;
     }
 
     private static ByteBuf allocateEntry(EntryType type) {
-        return Entries.allocate(UnpooledByteBufAllocator.DEFAULT, type, 0);
+        return Entries.allocateEntry(UnpooledByteBufAllocator.DEFAULT, type, 0);
     }
 
     private static void appendEntry(ShardStore store, ByteBuf entry, long position, long term) {
-        Entries.seal(entry, position, term, 0);
-        store.append(entry);
-        store.getLog().flush();
+        Entries.sealEntry(entry, position, term, 0);
+        store.appendEntry(entry);
+        store.getLog().flushEntries();
     }
 
     private ShardStore loadStore(SimulatedProcess process) throws IOException {
         Environment environment = process.createEnvironment();
         ShardFiles files = ShardFiles.scanDisk(process.getDisk()).getOrDefault(1, new ShardFiles(process.getDisk(), 1));
         CompletableFuture<ShardStore> store = new CompletableFuture<>();
-        new ShardLoader(environment, files, this, store::complete).load(Long.MAX_VALUE);
+        new ShardLoader(environment, files, this, store::complete).loadEntries(Long.MAX_VALUE);
         simulator.runUntil(store::isDone, Duration.ofSeconds(5));
         return store.join();
     }
@@ -115,7 +115,7 @@ class LargePositionTest implements ShardLog.Listener {
         CompletableFuture<StoredBatchReader.Result> result = new CompletableFuture<>();
         store.getReader().readBatches(BatchQuery.fromOffset(0, offset, 1 << 20), result::complete);
         simulator.runUntil(result::isDone, Duration.ofSeconds(5));
-        List<TestBatches.Batch> batches = TestBatches.parse(result.join().data());
+        List<TestBatches.Batch> batches = TestBatches.parseBatches(result.join().data());
         result.join().data().release();
         return batches;
     }

@@ -20,11 +20,11 @@ class FlushSchedulerTest {
             new FlushScheduler(loop, () -> flushTimesMs.add(Math.round((loop.getNanoTime() - startNs) / 1e6)));
 
     private void scheduleAt(long timeUs, Runnable action) {
-        loop.schedule(TimeUnit.MICROSECONDS.toNanos(timeUs), action);
+        loop.scheduleTask(TimeUnit.MICROSECONDS.toNanos(timeUs), action);
     }
 
     @Test
-    void flushesQuietShardAtOnce() {
+    void flushesIdleShardAtOnce() {
         for (long timeUs = 0; timeUs < 10_000; timeUs += 3_000) {
             scheduleAt(timeUs, scheduler::scheduleFlush);
         }

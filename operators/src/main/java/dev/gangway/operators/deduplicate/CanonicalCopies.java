@@ -27,7 +27,7 @@ final class CanonicalCopies {
     /** Adds the new ids to {@code ids}, and replaces the content of this object with their canonical copies. */
     void selectCopies(ReleasedRecords released, IdSet ids) {
         int recordCount = released.getRecordCount();
-        idBatch.reset(released.getArray());
+        idBatch.resetBatch(released.getArray());
         for (int index = 0; index < recordCount; index++) {
             idBatch.addId(released.getEffectiveTime(index), released.getOffset(index) + EventRecords.ID_OFFSET);
         }

@@ -32,7 +32,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     /** Holds a record that {@link EventRouter} routed to this key group. */
-    public void accept(byte[] record, int offset, int length) {
+    public void acceptRecord(byte[] record, int offset, int length) {
         heldRecords.addRecord(record, offset, length);
     }
 
@@ -72,17 +72,17 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void undo(long watermark) {
+    public void undoToWatermark(long watermark) {
         if (watermark < releasedWatermark) {
             throw new IllegalArgumentException(
                     "cannot undo to watermark=" + watermark + " after the release of watermark=" + releasedWatermark);
         }
-        heldRecords.reset(watermark);
+        heldRecords.resetToWatermark(watermark);
         ids.undoFrom(watermark);
     }
 
     @Override
-    public void release(long watermark) {
+    public void releaseUndoHistory(long watermark) {
         releasedWatermark = Math.max(releasedWatermark, watermark);
         ids.releaseBefore(watermark);
     }

@@ -49,7 +49,7 @@ public final class DeduplicateOperator {
      *
      * @param lateReports has the same key group, and is advanced to {@code watermark} afterwards
      */
-    public void advance(
+    public void advanceWatermark(
             DeduplicateKeyGroup group,
             long watermark,
             BatchSink uniqueRows,
@@ -57,7 +57,7 @@ public final class DeduplicateOperator {
             ExceptionKeyGroup lateReports) {
         if (watermark != combinedWatermark) {
             // A combined count has a single effective time, so it must not span two epochs.
-            flush();
+            flushCounts();
             combinedWatermark = watermark;
         }
         if (!group.heldRecords.startRelease(watermark)) {
@@ -74,14 +74,14 @@ public final class DeduplicateOperator {
             uniqueCount += copyCount;
             duplicateCount += released.getRecordCount() - copyCount;
         }
-        rowWriter.finish();
-        changelogWriter.finish();
+        rowWriter.finishBatch();
+        changelogWriter.finishBatch();
     }
 
     /** Routes the combined counts. Call it before each barrier. */
-    public void flush() {
+    public void flushCounts() {
         for (WindowRouter windowRouter : windowRouters) {
-            windowRouter.flush();
+            windowRouter.flushCounts();
         }
     }
 
@@ -127,6 +127,6 @@ public final class DeduplicateOperator {
                 EventRecords.getPartition(array, record),
                 EventRecords.getInputOffset(array, record));
         ExceptionRecords.encodeRecord(lateRecord, lateId, effectiveTime, row);
-        lateReports.accept(lateRecord.getArray(), 0, lateRecord.getLength());
+        lateReports.acceptRecord(lateRecord.getArray(), 0, lateRecord.getLength());
     }
 }

@@ -52,19 +52,19 @@ public final class EventRouter implements EventSink {
             record.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
         }
         int keyGroup = event.getId().computeKeyGroup(job.maxParallelism());
-        router.route(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());
+        router.routeRecord(JobSpec.DEDUPLICATE_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());
     }
 
     @Override
     public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
         int keyGroup = id == null ? partition % job.maxParallelism() : id.computeKeyGroup(job.maxParallelism());
         ExceptionRecords.encodeRecord(record, id, effectiveTime, row);
-        router.route(RecordRouter.EXCEPTIONS_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());
+        router.routeRecord(RecordRouter.EXCEPTIONS_STAGE_ID, keyGroup, record.getArray(), 0, record.getLength());
     }
 
     /** Routes the combined counts. Call it before each barrier. */
-    public void flush() {
-        windowRouters.forEach(WindowRouter::flush);
+    public void flushCounts() {
+        windowRouters.forEach(WindowRouter::flushCounts);
     }
 
     private void routeToWindows(DecodedEvent event, long effectiveTime) {

@@ -16,7 +16,7 @@ final class IdBatch {
     /** The id's new log position; for a duplicate, the bitwise complement of the position that it duplicates. */
     long[] results = new long[INITIAL_CAPACITY];
 
-    void reset(byte[] array) {
+    void resetBatch(byte[] array) {
         this.array = array;
         idCount = 0;
     }

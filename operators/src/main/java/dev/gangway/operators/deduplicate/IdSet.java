@@ -80,7 +80,7 @@ final class IdSet extends SegmentedHashTable {
         for (long idCount = 0;
                 idCount < maxIdCount && entry.getTime() != EntryCursor.END_TIME;
                 idCount += batch.idCount) {
-            batch.reset(entry.getArray());
+            batch.resetBatch(entry.getArray());
             for (; batch.idCount < PREFETCH_ID_COUNT && entry.getArray() == batch.array; entry.moveToNext()) {
                 batch.addId(entry.getTime(), entry.getKeyOffset());
                 batch.results[batch.idCount - 1] = entry.getPosition();

@@ -32,12 +32,12 @@ public final class ExceptionKeyGroup {
     }
 
     /** Holds a record of {@link ExceptionRecords}. */
-    public void accept(byte[] record, int offset, int length) {
+    public void acceptRecord(byte[] record, int offset, int length) {
         heldRecords.addRecord(record, offset, length);
     }
 
     /** Writes the held rows whose effective time is below {@code watermark}. */
-    public void advance(long watermark, BatchSink rows) {
+    public void advanceWatermark(long watermark, BatchSink rows) {
         if (!heldRecords.startRelease(watermark)) {
             return;
         }
@@ -47,7 +47,7 @@ public final class ExceptionKeyGroup {
                 writeRow(index);
             }
         }
-        scratch.rowWriter.finish();
+        scratch.rowWriter.finishBatch();
     }
 
     private void writeRow(int index) {

@@ -60,7 +60,7 @@ final class AvroEventDecoder implements EventDecoder {
 
     @Override
     public DecodedEvent decodeValue(byte[] value, int offset, int length) {
-        input.wrap(value, offset, length);
+        input.wrapArray(value, offset, length);
         idReadable = false;
         String nullField = null;
         for (Step step : steps) {

@@ -49,7 +49,7 @@ public final class BatchDecompressor {
             output = new ByteWriter(0);
         }
         output.clear();
-        input.wrap(array, offset, length);
+        input.wrapArray(array, offset, length);
         try {
             switch (codec) {
                 case GZIP -> readStream(new GZIPInputStream(new ByteArrayInputStream(array, offset, length), 4096));

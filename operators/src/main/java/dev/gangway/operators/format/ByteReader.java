@@ -8,7 +8,7 @@ public final class ByteReader {
     private int position;
     private int limit;
 
-    public ByteReader wrap(byte[] array, int offset, int length) {
+    public ByteReader wrapArray(byte[] array, int offset, int length) {
         // The G1 write barrier of a reference store has a memory fence, which waits for all pending cache misses.
         if (this.array != array) {
             this.array = array;

@@ -46,10 +46,10 @@ public final class Bytes {
      * record, whole words are faster than {@link System#arraycopy}; journal/operator-cpu.md has the measurements.
      */
     public static void copyPadded(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-        int room = Math.min(source.length - sourceOffset, target.length - targetOffset);
-        if (length <= Long.BYTES && room >= Long.BYTES) {
+        int availableBytes = Math.min(source.length - sourceOffset, target.length - targetOffset);
+        if (length <= Long.BYTES && availableBytes >= Long.BYTES) {
             putLong(target, targetOffset, getLong(source, sourceOffset));
-        } else if (length <= MAX_WORD_COPY_BYTES && room >= length + 3 * Long.BYTES) {
+        } else if (length <= MAX_WORD_COPY_BYTES && availableBytes >= length + 3 * Long.BYTES) {
             int end = sourceOffset + length;
             do {
                 putLong(target, targetOffset, getLong(source, sourceOffset));

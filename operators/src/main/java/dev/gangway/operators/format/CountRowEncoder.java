@@ -5,7 +5,7 @@ import java.util.Objects;
 
 /** Encodes count rows in the job's format: the window key, {@code window_end}, then one count for each size. */
 public interface CountRowEncoder {
-    static CountRowEncoder create(JobSpec job, JobSpec.Window window) {
+    static CountRowEncoder createEncoder(JobSpec job, JobSpec.Window window) {
         return switch (job.source().format()) {
             case AVRO ->
                 new AvroCountRowEncoder(Objects.requireNonNull(job.source().schema()), window);

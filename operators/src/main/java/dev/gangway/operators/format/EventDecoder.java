@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a record's whole value and extracts the fields that a job uses. */
 public interface EventDecoder {
-    static EventDecoder create(JobSpec job) {
+    static EventDecoder createDecoder(JobSpec job) {
         return switch (job.source().format()) {
             case AVRO -> new AvroEventDecoder(job);
             case JSON -> new JsonEventDecoder(job);

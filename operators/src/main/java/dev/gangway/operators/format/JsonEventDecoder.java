@@ -55,7 +55,7 @@ final class JsonEventDecoder implements EventDecoder {
         for (Member member : members) {
             member.tokenOrdinal = MISSING;
         }
-        scanner.wrap(value, offset, length);
+        scanner.wrapText(value, offset, length);
         scanObject();
         for (Member member : members) {
             try {

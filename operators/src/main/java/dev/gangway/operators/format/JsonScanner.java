@@ -36,7 +36,7 @@ final class JsonScanner {
     private int tokenStart;
     private int tokenEnd;
 
-    void wrap(byte[] text, int offset, int length) {
+    void wrapText(byte[] text, int offset, int length) {
         // Avoids the write barrier, as in ByteReader.wrap.
         if (this.text != text) {
             this.text = text;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes rows as uncompressed Kafka record batches without a producer id. Reusable: call {@link #start}, append any
- * number of rows, then {@link #finish}. A batch exceeds {@link #SPLIT_BYTES} only if it has a single row.
+ * number of rows, then {@link #finishBatch}. A batch exceeds {@link #SPLIT_BYTES} only if it has a single row.
  */
 public final class RecordBatchWriter {
     public static final int SPLIT_BYTES = 512 * 1024;
@@ -37,7 +37,7 @@ public final class RecordBatchWriter {
     private long timestampMs;
     private int recordCount;
 
-    /** Every row until {@link #finish} gets the timestamp {@code timestampMs}. */
+    /** Every row until {@link #finishBatch} gets the timestamp {@code timestampMs}. */
     public void start(BatchSink sink, int partition, long timestampMs) {
         this.sink = sink;
         this.partition = partition;
@@ -118,7 +118,7 @@ public final class RecordBatchWriter {
     }
 
     /** Writes the unfinished batch, if it has rows. More rows may be appended afterwards. */
-    public void finish() {
+    public void finishBatch() {
         if (recordCount == 0) {
             return;
         }
@@ -136,7 +136,7 @@ public final class RecordBatchWriter {
         crc.reset();
         crc.update(array, RecordBatches.ATTRIBUTES_OFFSET, length - RecordBatches.ATTRIBUTES_OFFSET);
         Bytes.putIntBigEndian(array, RecordBatches.CRC_OFFSET, (int) crc.getValue());
-        Objects.requireNonNull(sink, "start was not called").write(partition, array, 0, length);
+        Objects.requireNonNull(sink, "start was not called").writeBatch(partition, array, 0, length);
         resetBatch();
     }
 
@@ -144,7 +144,7 @@ public final class RecordBatchWriter {
     private int reserveRecord(int maxValueBytes) {
         int maxBytes = MAX_RECORD_OVERHEAD_BYTES + maxValueBytes;
         if (batch.getLength() + maxBytes > SPLIT_BYTES) {
-            finish();
+            finishBatch();
         }
         return batch.reserveBytes(maxBytes);
     }

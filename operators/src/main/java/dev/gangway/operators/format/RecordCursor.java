@@ -19,13 +19,13 @@ public final class RecordCursor {
 
     /** Positions the cursor before the first record of the decompressed bytes that follow a batch header. */
     public RecordCursor wrapRecords(byte[] array, int offset, int length) {
-        records.wrap(array, offset, length);
+        records.wrapArray(array, offset, length);
         return this;
     }
 
     /** Checks that exactly {@code expectedCount} records follow, without moving the cursor. */
     public void validateRecordCount(long expectedCount) {
-        record.wrap(records.getArray(), records.getPosition(), records.getRemaining());
+        record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());
         long count = 0;
         for (; record.getRemaining() > 0; count++) {
             record.skipPrefixedBytes();
@@ -74,7 +74,7 @@ public final class RecordCursor {
     }
 
     private void findValue(int start, int end) {
-        record.wrap(records.getArray(), start, end - start);
+        record.wrapArray(records.getArray(), start, end - start);
         record.skipBytes(1); // attributes
         record.readZigzag(); // timestamp delta
         record.readZigzag(); // offset delta

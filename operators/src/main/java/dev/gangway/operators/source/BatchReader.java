@@ -27,7 +27,7 @@ final class BatchReader {
         long endOffset = Math.min(baseOffset + recordCount, state.endOffset);
         long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
         int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
-        summary.reset(
+        summary.resetSummary(
                 batches.getLong(index + RecordBatches.PRODUCER_ID_OFFSET),
                 appendTimeMs,
                 batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Reads one input partition: merges its batches and log events in log order, and keeps its watermark and replay points.
- * Every record gets the same class and effective time however the log is cut into {@link #read} calls, and from
+ * Every record gets the same class and effective time however the log is cut into {@link #readBatches} calls, and from
  * whichever checkpoint the reader was restored.
  */
 public final class PartitionReader {
@@ -34,7 +34,7 @@ public final class PartitionReader {
      *
      * @param batches whole batches; may be empty or start before {@link #getNextOffset()}
      */
-    public void read(ByteBuf batches, List<LogEvent> events, long clockMs) {
+    public void readBatches(ByteBuf batches, List<LogEvent> events, long clockMs) {
         int eventIndex = 0;
         while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
             eventIndex++;

@@ -31,11 +31,11 @@ final class PartitionState {
         this.nextOffset = nextOffset;
         this.endOffset = endOffset;
         this.committedWatermark = committedWatermark;
-        watermark = PartitionWatermark.create(source);
+        watermark = PartitionWatermark.createForSource(source);
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
-        ByteReader input = new ByteReader().wrap(checkpoint.state(), 0, checkpoint.state().length);
+        ByteReader input = new ByteReader().wrapArray(checkpoint.state(), 0, checkpoint.state().length);
         byte version = input.readByte();
         if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
             throw new IllegalArgumentException(

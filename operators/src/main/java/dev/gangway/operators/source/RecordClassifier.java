@@ -32,7 +32,7 @@ final class RecordClassifier {
     RecordClassifier(JobSpec job, EventSink sink) {
         this.sink = sink;
         exceptionRows = new ExceptionRows(job.source().eventTimeField());
-        decoder = EventDecoder.create(job);
+        decoder = EventDecoder.createDecoder(job);
         timeDetails = new TimeDetails(job);
         maxClockSkewMs = job.source().maxClockSkewMs();
         expiryMs = findExpiryMs(job);

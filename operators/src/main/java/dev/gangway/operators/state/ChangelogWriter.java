@@ -6,7 +6,7 @@ import dev.gangway.operators.format.RecordBatchWriter;
 
 /**
  * Writes entries in time order as changelog batches. Reusable: call {@link #start}, append entries, then {@link
- * #finish}.
+ * #finishBatch}.
  *
  * <p>A batch has one record, whose value is the format version (byte), the base time (long), and then each {@link
  * StateEntry}. Its timestamp is the time of its last entry plus 1. Entries with the same time share a batch.
@@ -27,7 +27,7 @@ public final class ChangelogWriter {
 
     public void appendEntry(long time, long value, byte[] key, int keyOffset, int keyLength) {
         if (entries.getLength() >= RecordBatchWriter.SPLIT_BYTES && time > lastTime) {
-            finish();
+            finishBatch();
         }
         if (entries.getLength() == 0) {
             baseTime = time;
@@ -41,11 +41,11 @@ public final class ChangelogWriter {
     }
 
     /** Writes the unfinished batch, if it has entries. */
-    public void finish() {
+    public void finishBatch() {
         if (entries.getLength() > 0) {
             batches.setTimestampMs(lastTime + 1);
             batches.appendRow(null, entries);
-            batches.finish();
+            batches.finishBatch();
             entries.clear();
         }
     }

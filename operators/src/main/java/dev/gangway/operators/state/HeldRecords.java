@@ -77,7 +77,7 @@ public final class HeldRecords {
     }
 
     /** Drops all records, and accepts effective times from {@code watermark} on. */
-    public void reset(long watermark) {
+    public void resetToWatermark(long watermark) {
         bucketsByStartTime.values().forEach(TimeBucket::recycleArray);
         bucketsByStartTime.clear();
         Arrays.fill(cachedBuckets, null);

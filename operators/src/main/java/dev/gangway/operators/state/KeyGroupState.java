@@ -15,10 +15,10 @@ public interface KeyGroupState {
     long getHistoryMs();
 
     /** Drops the held records, and all state with an effective time of at least {@code watermark}. */
-    void undo(long watermark);
+    void undoToWatermark(long watermark);
 
     /** Declares that no undo will go below {@code watermark}. Call it regularly: each call frees some memory. */
-    void release(long watermark);
+    void releaseUndoHistory(long watermark);
 
     /** The account of this key group alone. Close it when the state is dropped. */
     MemoryAccount getMemory();

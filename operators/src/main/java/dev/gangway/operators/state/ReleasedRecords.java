@@ -33,7 +33,7 @@ public final class ReleasedRecords {
         return Bytes.getLong(array, offsets[index]);
     }
 
-    void reset(byte[] array) {
+    void resetBatch(byte[] array) {
         this.array = array;
         recordCount = 0;
     }

@@ -83,7 +83,7 @@ final class TimeBucket {
         int dueMask = heldMask & (int) ((1L << Math.min(watermark - startTime, WIDTH_MS)) - 1);
         heldMask &= ~dueMask;
         prefetchRecords();
-        released.reset(array);
+        released.resetBatch(array);
         for (int timeIndex = WIDTH_MS - 1; timeIndex >= 0; timeIndex--) {
             if ((dueMask & 1 << timeIndex) == 0) {
                 continue;

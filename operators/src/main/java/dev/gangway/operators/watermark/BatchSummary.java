@@ -27,7 +27,7 @@ public final class BatchSummary {
      *     in which case {@code producerId} names its connection
      * @param attributes the batch's attributes, of which {@link RecordBatches#LEADER_FLAGS} are read
      */
-    public void reset(long producerId, long appendTimeMs, int baseSequence, int attributes) {
+    public void resetSummary(long producerId, long appendTimeMs, int baseSequence, int attributes) {
         this.producerId = producerId;
         this.appendTimeMs = appendTimeMs;
         this.baseSequence = baseSequence;

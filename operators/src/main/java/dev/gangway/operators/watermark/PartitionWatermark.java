@@ -17,7 +17,7 @@ public interface PartitionWatermark {
     /** The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout. */
     int STATE_VERSION = 2;
 
-    static PartitionWatermark create(JobSpec.Source source) {
+    static PartitionWatermark createForSource(JobSpec.Source source) {
         return switch (source.mode()) {
             case LIVE -> new LiveWatermark(source);
             case BACKFILL -> new BackfillWatermark(source.maxOutOfOrdernessMs());

@@ -145,7 +145,7 @@ final class ProducerActivity {
                 || (isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs));
     }
 
-    /** Returns whether the producer is protected, and so may still return. Otherwise the caller forgets it. */
+    /** Returns whether the producer is protected, and so may still return. Otherwise the caller evicts it. */
     boolean observeClose(long clockMs, long lastOutageMs) {
         boolean mayReturn = isProtected(clockMs, lastOutageMs);
         closeTimeMs = clockMs;

@@ -7,7 +7,7 @@ import dev.gangway.operators.format.RecordBatchWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes {@link CountRecords} as rows. Reusable: call {@link #start}, write rows, then {@link #finish}. */
+/** Writes {@link CountRecords} as rows. Reusable: call {@link #start}, write rows, then {@link #finishBatch}. */
 final class CountRowWriter {
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
@@ -39,7 +39,7 @@ final class CountRowWriter {
         return rowCount;
     }
 
-    void finish() {
-        batches.finish();
+    void finishBatch() {
+        batches.finishBatch();
     }
 }

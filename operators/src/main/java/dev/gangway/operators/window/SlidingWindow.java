@@ -96,7 +96,7 @@ final class SlidingWindow {
         }
     }
 
-    /** Forgets the late entries that no window at or after {@code minWindowEnd} counts. */
+    /** Removes the late entries that no window at or after {@code minWindowEnd} counts. */
     void releaseBefore(long minWindowEnd) {
         lateEntries.removeEntriesBefore(minWindowEnd - sizesMs[largestSizeIndex]);
     }

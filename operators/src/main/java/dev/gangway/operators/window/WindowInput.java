@@ -40,12 +40,12 @@ public final class WindowInput {
     }
 
     /** Holds a record that {@link WindowRouter} routed to this key group. */
-    public void accept(byte[] record, int offset, int length) {
+    public void acceptRecord(byte[] record, int offset, int length) {
         heldRecords.addRecord(record, offset, length);
     }
 
     /** Writes the held records below {@code watermark} in time order, summed for each key and slide if that pays. */
-    public void advance(long watermark, BatchSink changelog) {
+    public void advanceWatermark(long watermark, BatchSink changelog) {
         if (!heldRecords.startRelease(watermark)) {
             return;
         }
@@ -55,7 +55,7 @@ public final class WindowInput {
             combineRecords();
         }
         scratch.combiner.drainIncrements();
-        scratch.changelogWriter.finish();
+        scratch.changelogWriter.finishBatch();
     }
 
     private void combineRecords() {

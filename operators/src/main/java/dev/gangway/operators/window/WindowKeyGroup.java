@@ -15,7 +15,7 @@ import dev.gangway.protocol.job.Watermarks;
  * row is due, so its work follows events and rows, not slides.
  */
 public final class WindowKeyGroup implements KeyGroupState {
-    /** Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of {@link #emit}. */
+    /** Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of {@link #emitRows}. */
     private static final int MAX_DIRECT_BYTES = 16 << 10;
 
     /** Without rows to write, the window end moves in steps of about this size instead of one slide. */
@@ -47,7 +47,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     /** The entries that a window below this end would need may have been freed. */
     private long minWindowEnd = Long.MIN_VALUE;
 
-    /** {@link #emit} has nothing to do for the entries below this position until their slide ends. */
+    /** {@link #emitRows} has nothing to do for the entries below this position until their slide ends. */
     private long settledPosition;
 
     private long appendedCount;
@@ -67,7 +67,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         largestSizeMs = window.findLargestSizeMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
         slide = new Slide(window.slideMs());
-        rowEncoder = CountRowEncoder.create(job, window);
+        rowEncoder = CountRowEncoder.createEncoder(job, window);
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
         memory = parentMemory.createChild();
         pendingBatches = new PendingBatches(memory);
@@ -85,7 +85,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
     }
 
-    /** Only enqueues the entries; {@link #emit} counts them. */
+    /** Only enqueues the entries; {@link #emitRows} counts them. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
         if (pendingBatches.isEmpty() && getPendingBytes() <= MAX_DIRECT_BYTES) {
@@ -102,15 +102,15 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /**
-     * The counterpart of {@link #emit} for a copy, which writes no rows. With a {@code maxWork} of 0 it counts no stored
-     * batch, but still lets the entries expire that it counted earlier, so that {@link #release} frees them.
+     * The counterpart of {@link #emitRows} for a copy, which writes no rows. With a {@code maxWork} of 0 it counts no stored
+     * batch, but still lets the entries expire that it counted earlier, so that {@link #releaseUndoHistory} frees them.
      */
     public void followAsCopy(long watermark, int maxWork) {
         skipThrough(watermark);
         if (maxWork == 0) {
             emitThrough(Math.min(watermark, pendingBatches.getFirstTime()), Long.MAX_VALUE, NO_ROWS);
         } else {
-            emit(watermark, maxWork, NO_ROWS);
+            emitRows(watermark, maxWork, NO_ROWS);
         }
     }
 
@@ -125,7 +125,7 @@ public final class WindowKeyGroup implements KeyGroupState {
      * @param maxWork the number of entries and rows after which the call stops, between two window ends
      * @return true if all rows with {@code window_end <= watermark} are written
      */
-    public boolean emit(long watermark, int maxWork, BatchSink rows) {
+    public boolean emitRows(long watermark, int maxWork, BatchSink rows) {
         long workLimit = countWork() + maxWork;
         for (int batchCount = 0; pendingBatches.getFirstTime() < watermark; batchCount++) {
             if (!emitThrough(pendingBatches.getFirstTime(), workLimit, rows)
@@ -155,8 +155,8 @@ public final class WindowKeyGroup implements KeyGroupState {
         return true;
     }
 
-    /** Makes {@link #emit} continue with the first window end above {@code emittedThrough}. */
-    public void rewind(long emittedThrough) {
+    /** Makes {@link #emitRows} continue with the first window end above {@code emittedThrough}. */
+    public void rewindEmission(long emittedThrough) {
         long windowEnd = slide.findStart(emittedThrough);
         if (windowEnd < minWindowEnd) {
             throw new IllegalArgumentException("cannot rewind to emittedThrough=" + emittedThrough
@@ -170,8 +170,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void undo(long watermark) {
-        rewind(Math.min(emittedThrough, watermark));
+    public void undoToWatermark(long watermark) {
+        rewindEmission(Math.min(emittedThrough, watermark));
         pendingBatches.truncateFrom(watermark);
         releaseCursor.seekTime(watermark);
         releaseRecords(log.getTailPosition());
@@ -180,7 +180,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void release(long watermark) {
+    public void releaseUndoHistory(long watermark) {
         minWindowEnd = Math.max(minWindowEnd, Math.min(slide.findStart(watermark), slidingWindow.getWindowEnd()));
         slidingWindow.releaseBefore(minWindowEnd);
         long minTime = minWindowEnd - largestSizeMs;
@@ -198,7 +198,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         return emittedThrough;
     }
 
-    /** The size of the applied entries for which {@link #emit} has work. */
+    /** The size of the applied entries for which {@link #emitRows} has work. */
     public long getPendingBytes() {
         return pendingBatches.getByteCount()
                 + log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
@@ -270,7 +270,7 @@ public final class WindowKeyGroup implements KeyGroupState {
             }
             windowEnd = findNextWindowEnd(suppressedThrough);
         } while (windowEnd <= targetEnd && countWork() + rowWriter.getRowCount() < workLimit);
-        rowWriter.finish();
+        rowWriter.finishBatch();
         rowCount += rowWriter.getRowCount();
         return windowEnd > targetEnd;
     }

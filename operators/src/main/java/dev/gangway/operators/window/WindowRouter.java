@@ -13,7 +13,7 @@ import dev.gangway.protocol.job.JobSpec;
 public final class WindowRouter {
     static final int INCREMENT_OFFSET = Long.BYTES;
 
-    /** Which on-time events of a key become one record, between two calls of {@link #flush}. */
+    /** Which on-time events of a key become one record, between two calls of {@link #flushCounts}. */
     public enum Combining {
         NONE,
         PER_MILLISECOND,
@@ -64,7 +64,7 @@ public final class WindowRouter {
     }
 
     /** Routes the combined events. */
-    public void flush() {
+    public void flushCounts() {
         combiner.drainIncrements();
         // Every epoch starts with a sample, so that a key that becomes hot is combined at once.
         sampler.startSample();
@@ -74,6 +74,6 @@ public final class WindowRouter {
         Bytes.putLong(record, 0, time);
         int position = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
         Bytes.copyPadded(key, keyOffset, record, position, keyLength);
-        router.route(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, position + keyLength);
+        router.routeRecord(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, position + keyLength);
     }
 }

@@ -121,7 +121,7 @@ class IdSetTest {
     }
 
     private long addId(IdSet ids, Key key, long time) {
-        batch.reset(key.getBytes());
+        batch.resetBatch(key.getBytes());
         batch.addId(time, 0);
         ids.addIds(batch);
         return batch.results[0];

@@ -44,7 +44,7 @@ class AvroFormatTest {
     }
 
     private static EventDecoder createDecoder(String schema) {
-        return EventDecoder.create(SourceJobs.createAvroJob(schema));
+        return EventDecoder.createDecoder(SourceJobs.createAvroJob(schema));
     }
 
     @Test
@@ -85,11 +85,11 @@ class AvroFormatTest {
                     """)
     void countRowKeepsTheTypeOfTheKey(String cardType, String inputHex, String expectedText, String expectedHex) {
         JobSpec job = SourceJobs.createAvroJob(createSchema("'null'", cardType, "'long'"));
-        Key key = decodeHex(EventDecoder.create(job), inputHex + "02 04").getWindowKey(0);
+        Key key = decodeHex(EventDecoder.createDecoder(job), inputHex + "02 04").getWindowKey(0);
 
         assertThat(key.formatText()).isEqualTo(expectedText);
         ByteWriter row = new ByteWriter(0);
-        CountRowEncoder.create(job, job.windows().get(0)).writeRow(key, 3, new long[] {4}, 0, row);
+        CountRowEncoder.createEncoder(job, job.windows().get(0)).writeRow(key, 3, new long[] {4}, 0, row);
         assertThat(HexFormat.of().formatHex(row.toByteArray())).isEqualTo(expectedHex + "0608");
     }
 

@@ -24,7 +24,7 @@ class JsonFormatTest {
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private final JobSpec job = SourceJobs.createJsonJob();
-    private final EventDecoder decoder = EventDecoder.create(job);
+    private final EventDecoder decoder = EventDecoder.createDecoder(job);
 
     private DecodedEvent decodeEvent(String card, String time) {
         byte[] value = ("{\"id\": 1, \"card\": " + card + ", \"time\": " + time + "}").getBytes(UTF_8);
@@ -137,7 +137,7 @@ class JsonFormatTest {
     void countRowRepeatsTheKey(String card) {
         Key key = decodeEvent(card, "0").getWindowKey(0);
         ByteWriter row = new ByteWriter(0);
-        CountRowEncoder.create(job, job.windows().get(0)).writeRow(key, 1000, new long[] {2}, 0, row);
+        CountRowEncoder.createEncoder(job, job.windows().get(0)).writeRow(key, 1000, new long[] {2}, 0, row);
         assertThat(new String(row.toByteArray(), UTF_8))
                 .isEqualTo("{\"card\":" + card + ",\"window_end\":1000,\"count_10s\":2}");
     }

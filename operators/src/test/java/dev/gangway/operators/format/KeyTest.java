@@ -28,8 +28,8 @@ class KeyTest {
         int size = Bytes.getVarintSize(value);
         byte[] array = new byte[padded ? 20 : size];
         assertThat(Bytes.putVarint(array, 0, value)).isEqualTo(size);
-        assertThat(new ByteReader().wrap(array, 0, size).readVarint()).isEqualTo(value);
-        assertThatThrownBy(() -> new ByteReader().wrap(array, 0, size - 1).readVarint())
+        assertThat(new ByteReader().wrapArray(array, 0, size).readVarint()).isEqualTo(value);
+        assertThatThrownBy(() -> new ByteReader().wrapArray(array, 0, size - 1).readVarint())
                 .isInstanceOf(MalformedDataException.class);
     }
 

@@ -21,7 +21,7 @@ class RecordBatchWriterTest {
                 {"type": "record", "name": "Event", "fields": [{"name": "card", "type": "long"}]}""");
         JobSpec.Window window = new JobSpec.Window(
                 1, "card", List.of(1L, 2L, 3L), List.of("a", "b", "c"), 1, JobSpec.Emit.ON_EVENT, "counts");
-        CountRowEncoder encoder = CountRowEncoder.create(job, window);
+        CountRowEncoder encoder = CountRowEncoder.createEncoder(job, window);
         ByteWriter expected = new ByteWriter(0);
         ByteWriter actual = new ByteWriter(0);
         RecordBatchWriter general = new RecordBatchWriter();
@@ -43,8 +43,8 @@ class RecordBatchWriterTest {
                 longRowCount++;
             }
         }
-        general.finish();
-        mixed.finish();
+        general.finishBatch();
+        mixed.finishBatch();
 
         assertThat(longRowCount).isBetween(1, 3000);
         assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
@@ -66,8 +66,8 @@ class RecordBatchWriterTest {
             writer.appendRow(keyed ? new Key().setLong(index) : null, new byte[index], 0, index);
             expected.add((keyed ? index : "null") + " " + index + " 1234");
         }
-        writer.finish();
-        writer.finish();
+        writer.finishBatch();
+        writer.finishBatch();
 
         List<String> actual = new ArrayList<>();
         for (RecordBatch batch : batches) {

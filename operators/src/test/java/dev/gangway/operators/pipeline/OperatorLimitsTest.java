@@ -182,8 +182,9 @@ class OperatorLimitsTest {
         pipeline.completeEpoch(100);
         assertThatThrownBy(() -> pipeline.sendEvent(Event.createOnTime("id", "key", 99)))
                 .hasMessageContaining("effectiveTime=99");
-        assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undo(99)).hasMessageContaining("watermark=99");
-        assertThatThrownBy(() -> pipeline.windowStages.get(0).groups[0].rewind(99))
+        assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undoToWatermark(99))
+                .hasMessageContaining("watermark=99");
+        assertThatThrownBy(() -> pipeline.windowStages.get(0).groups[0].rewindEmission(99))
                 .hasMessageContaining("emittedThrough=99");
     }
 

@@ -58,13 +58,13 @@ final class Pipeline implements RecordRouter {
     }
 
     @Override
-    public void route(int stageId, int keyGroup, byte[] record, int offset, int length) {
+    public void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         if (stageId == EXCEPTIONS_STAGE_ID) {
-            exceptionGroups[keyGroup].accept(record, offset, length);
+            exceptionGroups[keyGroup].acceptRecord(record, offset, length);
         } else if (stageId == JobSpec.DEDUPLICATE_STAGE_ID) {
-            deduplicateGroups[keyGroup].accept(record, offset, length);
+            deduplicateGroups[keyGroup].acceptRecord(record, offset, length);
         } else {
-            windowStages.get(stageId - 1).inputs[keyGroup].accept(record, offset, length);
+            windowStages.get(stageId - 1).inputs[keyGroup].acceptRecord(record, offset, length);
             routedCountRecords++;
         }
     }
@@ -95,16 +95,16 @@ final class Pipeline implements RecordRouter {
     /** Closes an epoch, but emits no count rows. */
     void advanceInputs(long watermark) {
         this.watermark = watermark;
-        eventRouter.flush();
+        eventRouter.flushCounts();
         for (int keyGroup = 0; keyGroup < deduplicateGroups.length; keyGroup++) {
-            deduplicateOperator.advance(
+            deduplicateOperator.advanceWatermark(
                     deduplicateGroups[keyGroup], watermark, uniqueRows, idChangelog, exceptionGroups[keyGroup]);
         }
         if (deduplicateOperator != null) {
-            deduplicateOperator.flush();
+            deduplicateOperator.flushCounts();
         }
         for (ExceptionKeyGroup group : exceptionGroups) {
-            group.advance(watermark, exceptionRows);
+            group.advanceWatermark(watermark, exceptionRows);
         }
         windowStages.forEach(stage -> stage.advanceInputs(watermark));
     }
@@ -129,7 +129,7 @@ final class Pipeline implements RecordRouter {
     }
 
     void releaseCommittedState() {
-        Arrays.stream(deduplicateGroups).forEach(group -> group.release(committedWatermark));
+        Arrays.stream(deduplicateGroups).forEach(group -> group.releaseUndoHistory(committedWatermark));
         windowStages.forEach(WindowStage::releaseCommittedState);
     }
 
@@ -141,7 +141,7 @@ final class Pipeline implements RecordRouter {
             if (random.nextInt(3) == 0) {
                 deduplicateGroups[keyGroup] = restoreDeduplicateGroup(keyGroup, random);
             } else {
-                deduplicateGroups[keyGroup].undo(watermark);
+                deduplicateGroups[keyGroup].undoToWatermark(watermark);
             }
         }
         windowStages.forEach(stage -> stage.restartAttempt(watermark, random));
@@ -194,7 +194,7 @@ final class Pipeline implements RecordRouter {
                 group.extendIndex(1);
             }
             if (random.nextBoolean()) {
-                group.release(Math.min(watermark, batch.getTimestamp()));
+                group.releaseUndoHistory(Math.min(watermark, batch.getTimestamp()));
             }
         }
         return group;

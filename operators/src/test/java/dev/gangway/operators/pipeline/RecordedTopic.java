@@ -40,7 +40,7 @@ final class RecordedTopic implements BatchSink {
     private int committedCount;
 
     @Override
-    public void write(int partition, byte[] batch, int offset, int length) {
+    public void writeBatch(int partition, byte[] batch, int offset, int length) {
         batches.add(new Batch(partition, Arrays.copyOfRange(batch, offset, offset + length)));
     }
 

@@ -48,8 +48,8 @@ final class WindowStage {
 
     void advanceInputs(long watermark) {
         for (WindowInput input : inputs) {
-            input.advance(watermark, (keyGroup, batch, offset, length) -> {
-                changelog.write(keyGroup, batch, offset, length);
+            input.advanceWatermark(watermark, (keyGroup, batch, offset, length) -> {
+                changelog.writeBatch(keyGroup, batch, offset, length);
                 groups[keyGroup].applyChangelog(batch, offset, length);
             });
         }
@@ -58,7 +58,7 @@ final class WindowStage {
     boolean emitRows(int keyGroup, long watermark, int maxWork) {
         WindowKeyGroup group = groups[keyGroup];
         long previous = group.getEmittedThrough();
-        boolean complete = group.emit(watermark, maxWork, rows);
+        boolean complete = group.emitRows(watermark, maxWork, rows);
         if (complete) {
             assertThat(group.getEmittedThrough()).isEqualTo(watermark);
             assertThat(group.getPendingBytes()).isZero();
@@ -76,12 +76,12 @@ final class WindowStage {
 
     void releaseCommittedState() {
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
-            groups[keyGroup].release(committedEmittedThrough[keyGroup]);
+            groups[keyGroup].releaseUndoHistory(committedEmittedThrough[keyGroup]);
             for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, standbyWatermarks[keyGroup])) {
                 if (batch.getTimestamp() <= committedEmittedThrough[keyGroup]) {
                     standbys[keyGroup].storeChangelog(batch.bytes(), 0, batch.bytes().length);
                     standbys[keyGroup].followAsCopy(batch.getTimestamp(), standbyWork[keyGroup]);
-                    standbys[keyGroup].release(batch.getTimestamp());
+                    standbys[keyGroup].releaseUndoHistory(batch.getTimestamp());
                     standbyWatermarks[keyGroup] = batch.getTimestamp();
                 }
             }
@@ -98,8 +98,8 @@ final class WindowStage {
             if (random.nextInt(3) == 0) {
                 restoreKeyGroup(keyGroup, random);
             } else {
-                groups[keyGroup].rewind(committedEmittedThrough[keyGroup]);
-                groups[keyGroup].undo(committedWatermark);
+                groups[keyGroup].rewindEmission(committedEmittedThrough[keyGroup]);
+                groups[keyGroup].undoToWatermark(committedWatermark);
                 groups[keyGroup].skipThrough(committedEmittedThrough[keyGroup]);
                 if (random.nextBoolean()) {
                     promoteStandby(keyGroup, committedWatermark);
@@ -140,8 +140,8 @@ final class WindowStage {
         for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, emittedThrough - group.getHistoryMs())) {
             group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
             if (random.nextBoolean()) {
-                group.emit(batch.getTimestamp(), 1 + random.nextInt(100), rows);
-                group.release(emittedThrough);
+                group.emitRows(batch.getTimestamp(), 1 + random.nextInt(100), rows);
+                group.releaseUndoHistory(emittedThrough);
             }
         }
         groups[keyGroup] = group;

@@ -63,7 +63,7 @@ class CheckpointUpgradeTest {
     private static void readRecord(PartitionReader reader, long eventTimeMs, long appendTimeMs) {
         long offset = reader.getNextOffset();
         List<byte[]> values = List.of(InputBatches.encodeEvent(offset, eventTimeMs));
-        reader.read(InputBatches.createBatch(offset, appendTimeMs, values), List.of(), appendTimeMs);
+        reader.readBatches(InputBatches.createBatch(offset, appendTimeMs, values), List.of(), appendTimeMs);
     }
 
     /** A reader at offset 0 that has seen nothing. */

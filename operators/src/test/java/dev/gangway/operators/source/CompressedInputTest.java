@@ -44,7 +44,7 @@ class CompressedInputTest {
         CollectingSink sink = new CollectingSink();
         new SourceOperator(SourceJobs.createJsonJob(), sink)
                 .startReader(0, 0, 0)
-                .read(batch, List.of(), NOW);
+                .readBatches(batch, List.of(), NOW);
         return sink.results;
     }
 

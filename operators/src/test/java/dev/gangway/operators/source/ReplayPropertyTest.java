@@ -81,7 +81,7 @@ class ReplayPropertyTest {
                 events.add(entry.event);
             }
         }
-        reader.read(batches, events, log.get(entryCount - 1).timeMs);
+        reader.readBatches(batches, events, log.get(entryCount - 1).timeMs);
     }
 
     /** Producers that lag, pause and close, with outages, and with malformed, future and expired records. */

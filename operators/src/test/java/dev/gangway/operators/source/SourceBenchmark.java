@@ -69,7 +69,7 @@ public final class SourceBenchmark {
     }
 
     private static JobSpec createJob(JobSpec.Format format) throws Exception {
-        JobSpec job = JobFileParser.parse(Path.of("examples/card-velocity.yaml"));
+        JobSpec job = JobFileParser.parseJobFile(Path.of("examples/card-velocity.yaml"));
         JobSpec.Source source = new JobSpec.Source(
                 "input", format, job.source().schema(), "event_time", 50, 60_000, 2000, 45_000, JobSpec.Mode.LIVE, 0);
         return new JobSpec("job", 1, 1, 1, source, job.deduplicate(), job.windows(), "exceptions");
@@ -106,7 +106,7 @@ public final class SourceBenchmark {
     }
 
     private static long decodeValues(JobSpec job, List<byte[]> values) {
-        EventDecoder decoder = EventDecoder.create(job);
+        EventDecoder decoder = EventDecoder.createDecoder(job);
         long checksum = 0;
         for (byte[] value : values) {
             checksum += computeChecksum(decoder.decodeValue(value, 0, value.length));
@@ -161,7 +161,7 @@ public final class SourceBenchmark {
         }
         return () -> {
             ChecksumSink sink = new ChecksumSink();
-            new SourceOperator(job, sink).startReader(0, 0, 0).read(batches, List.of(), START_MS + EVENT_COUNT);
+            new SourceOperator(job, sink).startReader(0, 0, 0).readBatches(batches, List.of(), START_MS + EVENT_COUNT);
             return sink.checksum;
         };
     }

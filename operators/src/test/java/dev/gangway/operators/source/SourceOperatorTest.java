@@ -31,7 +31,7 @@ class SourceOperatorTest {
 
     private PartitionReader readEvents(long... eventTimes) {
         PartitionReader reader = source.startReader(0, 0, eventTimes.length);
-        reader.read(createBatch(0, NOW, encodeEvents(eventTimes)), List.of(), NOW);
+        reader.readBatches(createBatch(0, NOW, encodeEvents(eventTimes)), List.of(), NOW);
         return reader;
     }
 
@@ -96,7 +96,7 @@ class SourceOperatorTest {
                 })
                 .map(text -> text == null ? null : text.getBytes(ISO_8859_1))
                 .toList();
-        source.startReader(0, 0, 0).read(createBatch(0, NOW, values), List.of(), NOW);
+        source.startReader(0, 0, 0).readBatches(createBatch(0, NOW, values), List.of(), NOW);
 
         assertThat(sink.results)
                 .containsExactly(
@@ -116,7 +116,7 @@ class SourceOperatorTest {
         PartitionReader reader = source.startReader(0, 0, 0);
         for (int index = 0; index < 100; index++) {
             long timeMs = NOW + 50L * index;
-            reader.read(createBatch(index, timeMs, List.of(new byte[1])), List.of(), timeMs);
+            reader.readBatches(createBatch(index, timeMs, List.of(new byte[1])), List.of(), timeMs);
             assertThat(reader.getWatermark()).isEqualTo(timeMs - DISORDER_MS);
         }
     }
@@ -126,10 +126,11 @@ class SourceOperatorTest {
         PartitionReader reader = source.startReader(0, 0, 0);
         for (int index = 0; index <= 100; index++) {
             long timeMs = NOW - 1000 + 10L * index;
-            reader.read(createBatch(index, timeMs, encodeEvents(timeMs)), List.of(), timeMs);
+            reader.readBatches(createBatch(index, timeMs, encodeEvents(timeMs)), List.of(), timeMs);
         }
-        reader.read(createBatch(101, NOW + 1000, encodeEvents(NOW + 10, NOW + 86_400_000)), List.of(), NOW + 1000);
-        reader.read(createBatch(103, NOW + 1001, encodeEvents(NOW + 20)), List.of(), NOW + 1001);
+        reader.readBatches(
+                createBatch(101, NOW + 1000, encodeEvents(NOW + 10, NOW + 86_400_000)), List.of(), NOW + 1000);
+        reader.readBatches(createBatch(103, NOW + 1001, encodeEvents(NOW + 20)), List.of(), NOW + 1001);
 
         assertThat(sink.getClasses()).endsWith("on_time", "future", "on_time");
     }
@@ -138,9 +139,10 @@ class SourceOperatorTest {
     void backfillFollowsEventTimeAndFinishes() {
         source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
         PartitionReader reader = source.startReader(0, 0, 5);
-        reader.read(createBatch(0, NOW, encodeEvents(Long.MIN_VALUE, 1000, Long.MAX_VALUE, 949)), List.of(), NOW);
+        reader.readBatches(
+                createBatch(0, NOW, encodeEvents(Long.MIN_VALUE, 1000, Long.MAX_VALUE, 949)), List.of(), NOW);
         assertThat(reader.getWatermark()).isEqualTo(950);
-        reader.read(createBatch(4, NOW, encodeEvents(950, 2000)), List.of(), NOW);
+        reader.readBatches(createBatch(4, NOW, encodeEvents(950, 2000)), List.of(), NOW);
 
         assertThat(sink.getClasses()).containsExactly("expired", "on_time", "future", "late", "on_time");
         assertThat(reader.getWatermark()).isEqualTo(Watermarks.MAX);
@@ -152,10 +154,10 @@ class SourceOperatorTest {
     @Test
     void startsInsideABatchAndRefusesAGap() {
         PartitionReader reader = source.startReader(0, 2, 0);
-        reader.read(createBatch(0, NOW, encodeEvents(NOW, NOW, NOW)), List.of(), NOW);
+        reader.readBatches(createBatch(0, NOW, encodeEvents(NOW, NOW, NOW)), List.of(), NOW);
 
         assertThat(sink.results).extracting(Result::offset).containsExactly(2L);
-        assertThatThrownBy(() -> reader.read(createBatch(4, NOW, encodeEvents(NOW)), List.of(), NOW))
+        assertThatThrownBy(() -> reader.readBatches(createBatch(4, NOW, encodeEvents(NOW)), List.of(), NOW))
                 .hasMessageContaining("nextOffset=3");
     }
 
@@ -166,9 +168,9 @@ class SourceOperatorTest {
         for (int index = 0; index < 1000; index++) {
             long[] times = new long[100];
             Arrays.fill(times, NOW + index);
-            reader.read(createBatch(100L * index, NOW + index, encodeEvents(times)), List.of(), NOW + index);
+            reader.readBatches(createBatch(100L * index, NOW + index, encodeEvents(times)), List.of(), NOW + index);
         }
-        reader.read(Unpooled.EMPTY_BUFFER, List.of(), NOW + 3_600_000);
+        reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + 3_600_000);
 
         assertThat(reader.getBytesAfter(NOW + 500)).isBetween(49_000L * recordBytes, 51_000L * recordBytes);
         assertThat(reader.limitWatermark(Watermarks.MIN, 10_000L * recordBytes)).isBetween(NOW + 95, NOW + 105);

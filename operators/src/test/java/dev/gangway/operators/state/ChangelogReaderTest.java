@@ -47,7 +47,7 @@ class ChangelogReaderTest {
         RecordBatchWriter writer = new RecordBatchWriter();
         writer.start(this::saveBatch, 0, 0);
         writer.appendRow(null, new byte[] {2}, 0, 1);
-        writer.finish();
+        writer.finishBatch();
         assertThatThrownBy(() -> reader.wrapBatch(batch, 0, batch.length, 0)).hasMessageContaining("formatVersion=2");
     }
 
@@ -57,7 +57,7 @@ class ChangelogReaderTest {
         writer.start(this::saveBatch, 0);
         writer.appendEntry(1000, 0, key.getBytes(), 0, key.getLength());
         writer.appendEntry(1003, 300, key.getBytes(), 0, key.getLength());
-        writer.finish();
+        writer.finishBatch();
     }
 
     private void saveBatch(int partition, byte[] array, int offset, int length) {

@@ -22,7 +22,7 @@ class LiveWatermarkTest {
     private int lateCount;
 
     private static PartitionWatermark createWatermark() {
-        return PartitionWatermark.create(SourceJobs.createJsonJob().source());
+        return PartitionWatermark.createForSource(SourceJobs.createJsonJob().source());
     }
 
     private void advanceTime(long durationMs) {
@@ -33,7 +33,7 @@ class LiveWatermarkTest {
     private void appendEvent(long eventTimeMs, boolean allPartitions) {
         watermark.advanceClock(nowMs);
         lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
-        batch.reset(
+        batch.resetSummary(
                 producerId, nowMs, baseSequence, extraFlags | (allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0));
         batch.addEventTime(eventTimeMs, watermark.getWatermark());
         watermark.observeBatch(batch);
@@ -52,7 +52,7 @@ class LiveWatermarkTest {
     private void produceQueuedBatches(int batchCount, long gapMs) {
         for (int index = 0; index < batchCount; index++) {
             advanceTime(gapMs);
-            batch.reset(producerId, nowMs, baseSequence, RecordBatches.ALL_PARTITIONS_FLAG);
+            batch.resetSummary(producerId, nowMs, baseSequence, RecordBatches.ALL_PARTITIONS_FLAG);
             for (long eventTimeMs = nowMs - gapMs + 1; eventTimeMs <= nowMs; eventTimeMs++) {
                 lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
                 batch.addEventTime(eventTimeMs, watermark.getWatermark());

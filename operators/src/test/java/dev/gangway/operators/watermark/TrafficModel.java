@@ -124,7 +124,7 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
             }
             PartitionWatermark watermark = run.watermarks.get(target);
             watermark.advanceClock(nowMs);
-            run.summary.reset(id, nowMs, first ? 0 : 1, allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0);
+            run.summary.resetSummary(id, nowMs, first ? 0 : 1, allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0);
             for (long eventTimeMs : openBatches.get(target)) {
                 run.summary.addEventTime(eventTimeMs, watermark.getWatermark());
                 if (run.random.nextInt(100) == 0) {

@@ -22,14 +22,14 @@ class WindowKeyGroupTest {
         for (long time = 0; time < 2000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length));
             group.followAsCopy(time + 1, Integer.MAX_VALUE);
-            group.release(time + 1);
+            group.releaseUndoHistory(time + 1);
         }
         long ownerBytes = group.getMemory().getUsedBytes();
 
         for (long time = 2000; time < 6000; time += 10) {
             writeBatch(time, (keyGroup, batch, offset, length) -> group.storeChangelog(batch, offset, length));
             group.followAsCopy(time + 1, 0);
-            group.release(time + 1);
+            group.releaseUndoHistory(time + 1);
         }
 
         assertThat(group.getMemory().getUsedBytes()).isLessThan(ownerBytes / 4);
@@ -43,7 +43,7 @@ class WindowKeyGroupTest {
         for (int index = 0; index < 100; index++) {
             writer.appendEntry(time, 0, key.setLong(100 * time + index).getBytes(), 0, key.getLength());
         }
-        writer.finish();
+        writer.finishBatch();
     }
 
     @Test
@@ -56,10 +56,11 @@ class WindowKeyGroupTest {
         writer.start((keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length), 0);
         writer.appendEntry(0, increment, key.getBytes(), 0, key.getLength());
         writer.appendEntry(10, increment, key.getBytes(), 0, key.getLength());
-        writer.finish();
+        writer.finishBatch();
 
         StringBuilder rows = new StringBuilder();
-        group.emit(20, 100, (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
+        group.emitRows(
+                20, 100, (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
         assertThat(rows).contains("{\"key\":7,\"window_end\":20,\"c0\":3000000000,\"c1\":6000000000}");
     }
 }

@@ -145,7 +145,7 @@ public final class AdminClient {
                 .orElseThrow(() -> new AdminException(AdminError.Kind.UNAVAILABLE, "no coordinator is reachable"))
                 .address();
         try {
-            transport.exchange(address, AdminEndpoint.FORCE_RECOVERY, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
+            transport.sendRequest(address, AdminEndpoint.FORCE_RECOVERY, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
         } catch (IOException e) {
             throw createUnavailableException(address, e);
         }
@@ -165,7 +165,7 @@ public final class AdminClient {
             while (true) {
                 Address leader = locator.findLeader(leaderTimeout.toMillis());
                 try {
-                    return transport.exchange(leader, endpoint, argument, responseType, ATTEMPT_TIMEOUT_MS);
+                    return transport.sendRequest(leader, endpoint, argument, responseType, ATTEMPT_TIMEOUT_MS);
                 } catch (AdminException e) {
                     AdminError.Kind kind = e.getError().kind();
                     Duration timeout = kind == AdminError.Kind.NOT_LEADER ? COMMAND_TIMEOUT : leaderTimeout;

@@ -29,7 +29,7 @@ final class AdminTransport {
      * @param argument the body of a command, or the name in a query's path
      * @throws AdminException if the coordinator answers with an error
      */
-    <T> T exchange(Address address, AdminEndpoint endpoint, Object argument, Class<T> responseType, int timeoutMs)
+    <T> T sendRequest(Address address, AdminEndpoint endpoint, Object argument, Class<T> responseType, int timeoutMs)
             throws IOException {
         String name = endpoint.takesName()
                 ? URLEncoder.encode(argument.toString(), StandardCharsets.UTF_8).replace("+", "%20")

@@ -79,7 +79,7 @@ final class LeaderLocator {
     private Probe runProbe(Address address, int delayMs) {
         try {
             Thread.sleep(delayMs);
-            CoordinatorStatus status = transport.exchange(
+            CoordinatorStatus status = transport.sendRequest(
                     address, AdminEndpoint.GET_COORDINATOR_STATUS, "", CoordinatorStatus.class, PROBE_TIMEOUT_MS);
             String role = status.leader() ? "leader" : "follower";
             return new Probe(

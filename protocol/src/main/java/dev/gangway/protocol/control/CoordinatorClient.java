@@ -58,36 +58,36 @@ public final class CoordinatorClient implements CoordinatorSession {
 
     /** The listener is not called before this method returns. */
     public void start() {
-        loop.execute(() -> {
-            connect();
+        loop.executeTask(() -> {
+            openConnection();
             scheduleTick();
         });
     }
 
     @Override
-    public void send(NodeMessage message) {
+    public void sendMessage(NodeMessage message) {
         if (connection == null) {
             return;
         }
         if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
-            reconnect(null);
+            reopenConnection(null);
         } else {
-            connection.send(NodeMessage.CODEC.encode(network.getAllocator(), message));
+            connection.sendFrame(NodeMessage.CODEC.encodeMessage(network.getAllocator(), message));
         }
     }
 
-    private void connect() {
+    private void openConnection() {
         setIdle(false);
         silentTickCount = 0;
         connection = network.connect(address, new Connection.Listener() {
             @Override
             public void onFrame(ByteBuf frame) {
-                handleMessage(CoordinatorMessage.CODEC.decode(frame));
+                handleMessage(CoordinatorMessage.CODEC.decodeMessage(frame));
             }
 
             @Override
             public void onClose() {
-                reconnect(null);
+                reopenConnection(null);
             }
         });
         listener.onConnect();
@@ -95,12 +95,12 @@ public final class CoordinatorClient implements CoordinatorSession {
 
     private void handleMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.NotLeader notLeader) {
-            reconnect(notLeader.leaderAddress());
+            reopenConnection(notLeader.leaderAddress());
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;
             if (message instanceof CoordinatorMessage.Probe probe) {
-                send(new NodeMessage.ProbeReply(probe.timeNs()));
+                sendMessage(new NodeMessage.ProbeReply(probe.timeNs()));
             } else {
                 setIdle(message instanceof CoordinatorMessage.Heartbeat heartbeat && heartbeat.idle());
                 listener.onMessage(message);
@@ -119,20 +119,20 @@ public final class CoordinatorClient implements CoordinatorSession {
         if (tickTimer != null) {
             tickTimer.cancel();
         }
-        tickTimer = loop.schedule(
+        tickTimer = loop.scheduleTask(
                 TimeUnit.MILLISECONDS.toNanos(idle ? IDLE_HEARTBEAT_INTERVAL_MS : TICK_MS), this::checkSilence);
     }
 
     private void checkSilence() {
         if (connection != null && ++silentTickCount > (idle ? IDLE_SILENT_TICK_LIMIT : SILENT_TICK_LIMIT)) {
             LOG.info("Coordinator {} is silent", address);
-            send(new NodeMessage.Reconnecting());
-            reconnect(null);
+            sendMessage(new NodeMessage.Reconnecting());
+            reopenConnection(null);
         }
         scheduleTick();
     }
 
-    private void reconnect(@Nullable Address leaderAddress) {
+    private void reopenConnection(@Nullable Address leaderAddress) {
         if (connection != null) {
             connection.close();
             connection = null;
@@ -140,12 +140,12 @@ public final class CoordinatorClient implements CoordinatorSession {
         if (leaderAddress != null) {
             // A follower delays its answer to a node that returns, which limits the rate of a cycle of redirections.
             address = leaderAddress;
-            loop.execute(this::connect);
+            loop.executeTask(this::openConnection);
             return;
         }
         address = coordinators.get((coordinators.indexOf(address) + 1) % coordinators.size());
         failedConnectionCount = Math.min(failedConnectionCount + 1, FAST_RECONNECT_COUNT);
-        loop.schedule(TimeUnit.MILLISECONDS.toNanos(chooseReconnectDelayMs()), this::connect);
+        loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(chooseReconnectDelayMs()), this::openConnection);
     }
 
     /** The first round over the coordinators has no delay; a long outage lowers the connection rate. */

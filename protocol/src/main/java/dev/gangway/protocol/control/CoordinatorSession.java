@@ -8,7 +8,7 @@ public interface CoordinatorSession {
     long IDLE_HEARTBEAT_INTERVAL_MS = 1_000;
 
     /** Drops {@code message} while no connection is open; the node repeats what matters in {@code onConnect}. */
-    void send(NodeMessage message);
+    void sendMessage(NodeMessage message);
 
     /** Runs on the session's event loop. */
     interface Listener {

@@ -36,7 +36,7 @@ public final class JobFileParser {
 
     private JobFileParser() {}
 
-    public static JobSpec parse(Path file) throws JobFileException {
+    public static JobSpec parseJobFile(Path file) throws JobFileException {
         Map<String, Integer> linesByPath = new HashMap<>();
         YamlField root = new YamlField(readYaml(file), linesByPath);
         try {

@@ -56,12 +56,12 @@ public final class MessageCodec<M> {
     }
 
     /** Returns a new buffer, to which the caller may append a payload. */
-    public ByteBuf encode(ByteBufAllocator allocator, M message) {
-        return encode(allocator, message, 0);
+    public ByteBuf encodeMessage(ByteBufAllocator allocator, M message) {
+        return encodeMessage(allocator, message, 0);
     }
 
     /** Returns a new buffer with capacity for {@code payloadBytes} more bytes. */
-    public ByteBuf encode(ByteBufAllocator allocator, M message, int payloadBytes) {
+    public ByteBuf encodeMessage(ByteBufAllocator allocator, M message, int payloadBytes) {
         int typeIndex = 0;
         while (formats.get(typeIndex).type() != message.getClass()) {
             typeIndex++;
@@ -75,7 +75,7 @@ public final class MessageCodec<M> {
     }
 
     /** Reads one message and leaves the reader index of {@code frame} at the payload. */
-    public M decode(ByteBuf frame) {
+    public M decodeMessage(ByteBuf frame) {
         if (frame.readableBytes() < HEADER_BYTES) {
             throw new MalformedFrameException("frame of " + frame.readableBytes() + " bytes has no message header");
         }

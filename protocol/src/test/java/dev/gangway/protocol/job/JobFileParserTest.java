@@ -47,7 +47,7 @@ class JobFileParserTest {
     }
 
     private JobSpec parseText(String text) throws IOException, JobFileException {
-        return JobFileParser.parse(Files.writeString(directory.resolve("job.yaml"), text));
+        return JobFileParser.parseJobFile(Files.writeString(directory.resolve("job.yaml"), text));
     }
 
     @Test
@@ -83,7 +83,7 @@ class JobFileParserTest {
 
     @Test
     void readsExampleJob() throws Exception {
-        JobSpec job = JobFileParser.parse(Path.of("../examples/card-velocity.yaml"));
+        JobSpec job = JobFileParser.parseJobFile(Path.of("../examples/card-velocity.yaml"));
         assertThat(job.parallelism() * job.countStages()).isEqualTo(600);
         assertThat(job.maxParallelism()).isEqualTo(600);
     }
@@ -156,7 +156,7 @@ class JobFileParserTest {
 
     @Test
     void refusesMissingEmptyAndOversizedFiles() {
-        assertThatThrownBy(() -> JobFileParser.parse(directory.resolve("none.yaml")))
+        assertThatThrownBy(() -> JobFileParser.parseJobFile(directory.resolve("none.yaml")))
                 .hasMessageEndingWith("none.yaml: no such file");
         assertThatThrownBy(() -> parseText("# comment")).hasMessageContaining("empty");
         assertThatThrownBy(() -> parseText(JOB + "#".repeat(300_000))).hasMessageContaining("exceeds the limit");

@@ -55,20 +55,20 @@ final class MessageCodecTest {
     @ParameterizedTest
     @MethodSource("listMessages")
     <M> void decodesTheMessageAndStopsAtItsPayload(MessageCodec<M> codec, M message) {
-        ByteBuf frame = codec.encode(ALLOCATOR, message, 3).writeMedium(42);
+        ByteBuf frame = codec.encodeMessage(ALLOCATOR, message, 3).writeMedium(42);
 
-        assertThat(codec.decode(frame)).usingRecursiveComparison().isEqualTo(message);
+        assertThat(codec.decodeMessage(frame)).usingRecursiveComparison().isEqualTo(message);
         assertThat(frame.readableBytes()).isEqualTo(3);
     }
 
     @ParameterizedTest
     @MethodSource("listMessages")
     <M> void refusesEveryTruncatedFrame(MessageCodec<M> codec, M message) {
-        ByteBuf frame = codec.encode(ALLOCATOR, message);
+        ByteBuf frame = codec.encodeMessage(ALLOCATOR, message);
 
         for (int length = 0; length < frame.readableBytes(); length++) {
             ByteBuf prefix = frame.slice(0, length);
-            assertThatThrownBy(() -> codec.decode(prefix)).isInstanceOf(MalformedFrameException.class);
+            assertThatThrownBy(() -> codec.decodeMessage(prefix)).isInstanceOf(MalformedFrameException.class);
         }
     }
 }

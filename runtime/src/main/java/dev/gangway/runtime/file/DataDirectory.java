@@ -58,7 +58,7 @@ final class DataDirectory {
         trash = new Trash(root.resolve(TRASH_DIRECTORY));
     }
 
-    Path resolve(String path) {
+    Path resolvePath(String path) {
         Path resolved = root.resolve(path).normalize();
         if (!resolved.startsWith(root)) {
             throw new IllegalArgumentException("path=" + path + " is outside the data directory");
@@ -66,7 +66,7 @@ final class DataDirectory {
         return resolved;
     }
 
-    List<String> list(Path directory) throws IOException {
+    List<String> listDirectory(Path directory) throws IOException {
         if (Files.notExists(directory)) {
             return List.of();
         }
@@ -80,9 +80,9 @@ final class DataDirectory {
     }
 
     /** Adjacent ranges share a system call. */
-    ByteBuf read(Path file, long[] positions, int[] lengths) throws IOException {
+    ByteBuf readFile(Path file, long[] positions, int[] lengths) throws IOException {
         ByteBuf data = allocator.directBuffer(Arrays.stream(lengths).reduce(0, Math::addExact));
-        try (Handle handle = handles.acquire(file, false)) {
+        try (Handle handle = handles.acquireHandle(file, false)) {
             int index = 0;
             while (index < positions.length) {
                 long position = positions[index];
@@ -105,17 +105,17 @@ final class DataDirectory {
         return data;
     }
 
-    void write(Path file, long position, ByteBuf data) throws IOException {
-        try (Handle handle = handles.acquire(file, true)) {
+    void writeFile(Path file, long position, ByteBuf data) throws IOException {
+        try (Handle handle = handles.acquireHandle(file, true)) {
             writeFully(handle.channel.position(position), data);
         }
     }
 
-    void sync(Path file) throws IOException {
+    void syncFile(Path file) throws IOException {
         if (filesWithFailedSync.contains(file)) {
             throw new IOException("an earlier sync of " + file + " failed");
         }
-        try (Handle handle = handles.acquire(file, false)) {
+        try (Handle handle = handles.acquireHandle(file, false)) {
             try {
                 handle.channel.force(false);
             } catch (IOException e) {
@@ -130,15 +130,15 @@ final class DataDirectory {
     }
 
     /** The caller truncates to a size that it knows to be intact, so an earlier failed sync no longer matters. */
-    void truncate(Path file, long size) throws IOException {
-        try (Handle handle = handles.acquire(file, false)) {
+    void truncateFile(Path file, long size) throws IOException {
+        try (Handle handle = handles.acquireHandle(file, false)) {
             handle.channel.truncate(size);
         }
         filesWithFailedSync.remove(file);
-        sync(file);
+        syncFile(file);
     }
 
-    void replace(Path file, ByteBuf data) throws IOException {
+    void replaceFile(Path file, ByteBuf data) throws IOException {
         Path temporaryFile = trash.createUniquePath();
         try {
             try (FileChannel channel = PrivateFiles.openFile(temporaryFile, WRITE, CREATE_NEW)) {
@@ -155,7 +155,7 @@ final class DataDirectory {
         syncEntry(file);
     }
 
-    void move(Path source, Path target) throws IOException {
+    void moveFile(Path source, Path target) throws IOException {
         PrivateFiles.createDirectories(getParent(target));
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         invalidatePath(source);
@@ -164,7 +164,7 @@ final class DataDirectory {
         syncDirectory(getParent(source));
     }
 
-    void delete(Path path) throws IOException {
+    void deletePath(Path path) throws IOException {
         if (path.equals(root)) {
             throw new IOException("cannot delete the data directory " + root);
         }
@@ -184,14 +184,14 @@ final class DataDirectory {
 
     void close() throws IOException, InterruptedException {
         trash.close();
-        handles.invalidate(root);
+        handles.invalidateHandles(root);
         lock.close();
     }
 
     private void invalidatePath(Path path) throws IOException {
         durableDirectories.removeIf(directory -> directory.startsWith(path));
         filesWithFailedSync.removeIf(file -> file.startsWith(path));
-        handles.invalidate(path);
+        handles.invalidateHandles(path);
     }
 
     /** Makes the name of {@code path} durable, with the names of all its ancestors. */

@@ -67,34 +67,34 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> listDirectory(String path) throws IOException {
-        return directory.list(directory.resolve(path));
+        return directory.listDirectory(directory.resolvePath(path));
     }
 
     @Override
     public long getFileSize(String path) throws IOException {
-        return Files.size(directory.resolve(path));
+        return Files.size(directory.resolvePath(path));
     }
 
     @Override
     public ByteBuf readBlocking(String path, long position, int length) throws IOException {
         int availableBytes = (int) Math.max(0, Math.min(length, getFileSize(path) - position));
-        return directory.read(directory.resolve(path), new long[] {position}, new int[] {availableBytes});
+        return directory.readFile(directory.resolvePath(path), new long[] {position}, new int[] {availableBytes});
     }
 
     @Override
-    public void read(String path, long position, int length, ReadCallback callback) {
+    public void readFile(String path, long position, int length, ReadCallback callback) {
         readRanges(path, new long[] {position}, new int[] {length}, callback);
     }
 
     @Override
     public void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback) {
-        Path file = directory.resolve(path);
+        Path file = directory.resolvePath(path);
         readThreads.execute(() -> {
             try {
-                ByteBuf data = directory.read(file, positions, lengths);
-                loop.execute(() -> callback.onData(data));
+                ByteBuf data = directory.readFile(file, positions, lengths);
+                loop.executeTask(() -> callback.onData(data));
             } catch (IOException e) {
-                loop.execute(() -> callback.onError(e));
+                loop.executeTask(() -> callback.onError(e));
             } catch (RuntimeException | Error error) {
                 fatalErrorHandler.accept(error);
             }
@@ -102,57 +102,59 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
-    public void write(String path, long position, ByteBuf data, Callback callback) {
-        Path file = directory.resolve(path);
+    public void writeFile(String path, long position, ByteBuf data, Callback callback) {
+        Path file = directory.resolvePath(path);
         ByteBuf bytes = data.slice(); // The caller may have retained data, and may move its indexes.
-        mutations.submit(file, createTask(releaseAfter(bytes, () -> directory.write(file, position, bytes)), callback));
+        mutations.submitMutation(
+                file, createTask(releaseAfter(bytes, () -> directory.writeFile(file, position, bytes)), callback));
     }
 
     @Override
-    public void sync(String path, Callback callback) {
-        Path file = directory.resolve(path);
-        mutations.submit(file, createTask(() -> directory.sync(file), callback));
+    public void syncFile(String path, Callback callback) {
+        Path file = directory.resolvePath(path);
+        mutations.submitMutation(file, createTask(() -> directory.syncFile(file), callback));
     }
 
     /** One task instead of two saves a wake-up of the event loop. */
     @Override
     public void writeDurably(String path, long position, ByteBuf data, Callback callback) {
-        Path file = directory.resolve(path);
+        Path file = directory.resolvePath(path);
         ByteBuf bytes = data.slice();
-        Mutation write = releaseAfter(bytes, () -> directory.write(file, position, bytes));
-        mutations.submit(
+        Mutation write = releaseAfter(bytes, () -> directory.writeFile(file, position, bytes));
+        mutations.submitMutation(
                 file,
                 createTask(
                         () -> {
                             write.run();
-                            directory.sync(file);
+                            directory.syncFile(file);
                         },
                         callback));
     }
 
     @Override
-    public void move(String source, String target, Callback callback) {
-        Path sourceFile = directory.resolve(source);
-        Path targetFile = directory.resolve(target);
-        mutations.submit(targetFile, createTask(() -> directory.move(sourceFile, targetFile), callback));
+    public void moveFile(String source, String target, Callback callback) {
+        Path sourceFile = directory.resolvePath(source);
+        Path targetFile = directory.resolvePath(target);
+        mutations.submitMutation(targetFile, createTask(() -> directory.moveFile(sourceFile, targetFile), callback));
     }
 
     @Override
-    public void truncate(String path, long size, Callback callback) {
-        Path file = directory.resolve(path);
-        mutations.submit(file, createTask(() -> directory.truncate(file, size), callback));
+    public void truncateFile(String path, long size, Callback callback) {
+        Path file = directory.resolvePath(path);
+        mutations.submitMutation(file, createTask(() -> directory.truncateFile(file, size), callback));
     }
 
     @Override
-    public void replace(String path, ByteBuf data, Callback callback) {
-        Path file = directory.resolve(path);
-        mutations.submit(file, createTask(releaseAfter(data, () -> directory.replace(file, data)), callback));
+    public void replaceFile(String path, ByteBuf data, Callback callback) {
+        Path file = directory.resolvePath(path);
+        mutations.submitMutation(
+                file, createTask(releaseAfter(data, () -> directory.replaceFile(file, data)), callback));
     }
 
     @Override
-    public void delete(String path, Callback callback) {
-        Path file = directory.resolve(path);
-        mutations.submitDeletion(file, createTask(() -> directory.delete(file), callback));
+    public void deletePath(String path, Callback callback) {
+        Path file = directory.resolvePath(path);
+        mutations.submitDeletion(file, createTask(() -> directory.deletePath(file), callback));
     }
 
     @Override
@@ -187,9 +189,9 @@ public final class FileDisk implements Disk, AutoCloseable {
         return () -> {
             try {
                 mutation.run();
-                loop.execute(() -> callback.onComplete(null));
+                loop.executeTask(() -> callback.onComplete(null));
             } catch (IOException e) {
-                loop.execute(() -> callback.onComplete(e));
+                loop.executeTask(() -> callback.onComplete(e));
             } catch (RuntimeException | Error error) {
                 fatalErrorHandler.accept(error);
             }

@@ -26,7 +26,7 @@ final class FileHandleCache {
     }
 
     /** The caller closes the handle. With {@code create}, a missing file and its directories are created. */
-    Handle acquire(Path file, boolean create) throws IOException {
+    Handle acquireHandle(Path file, boolean create) throws IOException {
         long invalidationCountBeforeOpen;
         synchronized (this) {
             Handle cached = handles.get(file);
@@ -35,7 +35,7 @@ final class FileHandleCache {
             }
             invalidationCountBeforeOpen = invalidationCount;
         }
-        Handle handle = new Handle(open(file, create));
+        Handle handle = new Handle(openChannel(file, create));
         Handle evicted = null;
         synchronized (this) {
             // After an invalidation, the path may no longer name the file that was opened.
@@ -52,8 +52,8 @@ final class FileHandleCache {
         return handle;
     }
 
-    /** Forgets {@code path} and every file below it. Call it after the rename or unlink. */
-    void invalidate(Path path) throws IOException {
+    /** Evicts the handles of {@code path} and every file below it. Call it after the rename or unlink. */
+    void invalidateHandles(Path path) throws IOException {
         List<Handle> removed = new ArrayList<>();
         synchronized (this) {
             invalidationCount++;
@@ -70,7 +70,7 @@ final class FileHandleCache {
         }
     }
 
-    private static FileChannel open(Path file, boolean create) throws IOException {
+    private static FileChannel openChannel(Path file, boolean create) throws IOException {
         if (!create) {
             return FileChannel.open(file, READ, WRITE);
         }

@@ -30,7 +30,7 @@ final class MutationQueues {
         this.executor = executor;
     }
 
-    synchronized void submit(Path path, Runnable action) {
+    synchronized void submitMutation(Path path, Runnable action) {
         enqueueTask(new Task(path, action, findAncestorDeletions(path)));
     }
 
@@ -60,11 +60,11 @@ final class MutationQueues {
         ArrayDeque<Task> queue = queues.computeIfAbsent(task.path.getParent(), key -> new ArrayDeque<>());
         queue.add(task);
         if (queue.size() == 1) {
-            executor.execute(() -> drain(task));
+            executor.execute(() -> drainQueue(task));
         }
     }
 
-    private void drain(Task first) {
+    private void drainQueue(Task first) {
         for (Task task = first; task != null; task = removeAndGetNext(task)) {
             task.prerequisites.forEach(prerequisite -> prerequisite.completion.join());
             task.prerequisites.clear();

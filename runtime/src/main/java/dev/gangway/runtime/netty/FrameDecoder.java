@@ -37,7 +37,7 @@ final class FrameDecoder {
         this.capacityListener = capacityListener;
     }
 
-    /** A retained buffer for the next socket read, to be passed to {@link #decode}; null if any buffer will do. */
+    /** A retained buffer for the next socket read, to be passed to {@link #decodeFrames}; null if any buffer will do. */
     @Nullable
     ByteBuf retainReadTarget() {
         ByteBuf frame = partialFrame;
@@ -52,7 +52,7 @@ final class FrameDecoder {
 
     /** Takes ownership of {@code input}; {@code consumer} owns each frame. */
     @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares content.
-    void decode(ByteBuf input, Consumer<ByteBuf> consumer) {
+    void decodeFrames(ByteBuf input, Consumer<ByteBuf> consumer) {
         try {
             if (input == partialFrame) {
                 emitIfComplete(input, consumer);
@@ -66,7 +66,7 @@ final class FrameDecoder {
         }
     }
 
-    void release() {
+    void releaseBuffers() {
         if (partialFrame != null) {
             partialFrame.release();
             partialFrame = null;

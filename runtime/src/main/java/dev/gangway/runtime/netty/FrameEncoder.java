@@ -23,7 +23,7 @@ final class FrameEncoder {
     }
 
     /** Takes ownership of {@code frame}, and leaves its indexes unchanged. */
-    void add(ByteBuf frame) {
+    void addFrame(ByteBuf frame) {
         int length = frame.readableBytes();
         if (length <= MAX_COPIED_FRAME_BYTES) {
             reserveBuffer(Integer.BYTES + length).writeInt(length).writeBytes(frame, frame.readerIndex(), length);
@@ -41,7 +41,7 @@ final class FrameEncoder {
     }
 
     /** Passes ownership of everything added so far to the caller. */
-    List<ByteBuf> drain() {
+    List<ByteBuf> drainBuffers() {
         List<ByteBuf> drained = buffers;
         buffers = new ArrayList<>();
         sharedBuffer = null;

@@ -16,7 +16,7 @@ final class HostResolver implements AutoCloseable {
     private final ConcurrentMap<Address, CompletableFuture<InetSocketAddress>> lookups = new ConcurrentHashMap<>();
 
     /** The result is unresolved if the host is unknown. */
-    CompletableFuture<InetSocketAddress> resolve(Address address) {
+    CompletableFuture<InetSocketAddress> resolveAddress(Address address) {
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             return CompletableFuture.completedFuture(resolveBlocking(address));
         }

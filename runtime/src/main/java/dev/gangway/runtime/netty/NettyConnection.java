@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection implements Connection {
     private final NettyEventLoop loop;
     private final FrameEncoder encoder;
-    private final Runnable flushTask = this::flush;
+    private final Runnable flushTask = this::flushFrames;
     private @Nullable Function<Connection, Listener> acceptor;
     private @Nullable Listener listener;
     private @Nullable SocketHandler socket;
@@ -48,16 +48,16 @@ final class NettyConnection implements Connection {
     }
 
     @Override
-    public void send(ByteBuf frame) {
+    public void sendFrame(ByteBuf frame) {
         if (closed) {
             frame.release();
             return;
         }
         if (socket != null && encoder.isEmpty()) {
-            loop.execute(flushTask);
+            loop.executeTask(flushTask);
         }
         sentBytes += Integer.BYTES + frame.readableBytes();
-        encoder.add(frame);
+        encoder.addFrame(frame);
     }
 
     @Override
@@ -81,9 +81,9 @@ final class NettyConnection implements Connection {
         closed = true;
         listener = null;
         if (socket == null) {
-            encoder.drain().forEach(ByteBuf::release);
+            encoder.drainBuffers().forEach(ByteBuf::release);
         } else {
-            flush();
+            flushFrames();
             socket.close();
         }
     }
@@ -103,7 +103,7 @@ final class NettyConnection implements Connection {
         if (!readEnabled) {
             openedSocket.setReadEnabled(false);
         }
-        flush();
+        flushFrames();
         if (acceptor != null) {
             Listener accepted = acceptor.apply(this);
             listener = closed ? null : accepted;
@@ -136,9 +136,9 @@ final class NettyConnection implements Connection {
         }
     }
 
-    private void flush() {
+    private void flushFrames() {
         if (socket != null && !encoder.isEmpty()) {
-            socket.write(encoder.drain());
+            socket.writeBuffers(encoder.drainBuffers());
         }
     }
 }

@@ -36,12 +36,12 @@ final class NettyEventLoop implements EventLoop {
     }
 
     @Override
-    public void execute(Runnable task) {
+    public void executeTask(Runnable task) {
         executeOn(thread, task);
     }
 
     @Override
-    public Timer schedule(long delayNs, Runnable task) {
+    public Timer scheduleTask(long delayNs, Runnable task) {
         Future<?> future = thread.schedule(() -> runGuarded(task), delayNs, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
     }

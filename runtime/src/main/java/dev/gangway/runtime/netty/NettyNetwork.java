@@ -56,14 +56,14 @@ final class NettyNetwork implements Network {
 
     @Override
     public void listen(Address address, Function<Connection, Connection.Listener> acceptor) {
-        bind(
+        bindAddress(
                 address,
                 new AcceptHandler(address, acceptor, tls == null ? null : tls.nodeListener(), FrameLimits.FOR_NODES));
     }
 
     @Override
     public void listenForClients(Address address, Function<Connection, Connection.Listener> acceptor) {
-        bind(
+        bindAddress(
                 address,
                 new AcceptHandler(
                         address, acceptor, tls == null ? null : tls.clientListener(), FrameLimits.createForClients()));
@@ -73,8 +73,9 @@ final class NettyNetwork implements Network {
     public Connection connect(Address address, Connection.Listener listener) {
         NettyConnection connection = NettyConnection.createOutgoing(loop, allocator, listener);
         IoEventLoop ioThread = selectIoThread();
-        resolver.resolve(address)
-                .thenAccept(resolved -> loop.executeOn(ioThread, () -> open(address, resolved, ioThread, connection)));
+        resolver.resolveAddress(address)
+                .thenAccept(resolved ->
+                        loop.executeOn(ioThread, () -> openChannel(address, resolved, ioThread, connection)));
         return connection;
     }
 
@@ -83,10 +84,11 @@ final class NettyNetwork implements Network {
         return allocator;
     }
 
-    private void open(Address address, InetSocketAddress resolved, IoEventLoop ioThread, NettyConnection connection) {
+    private void openChannel(
+            Address address, InetSocketAddress resolved, IoEventLoop ioThread, NettyConnection connection) {
         if (resolved.isUnresolved()) {
             LOG.debug("Cannot resolve {}", address);
-            loop.execute(connection::onChannelClosed);
+            loop.executeTask(connection::onChannelClosed);
             return;
         }
         new Bootstrap()
@@ -107,13 +109,13 @@ final class NettyNetwork implements Network {
                 .addListener(future -> {
                     if (!future.isSuccess()) {
                         LOG.debug("Cannot connect to {}: {}", address, String.valueOf(future.cause()));
-                        loop.execute(connection::onChannelClosed);
+                        loop.executeTask(connection::onChannelClosed);
                     }
                 });
     }
 
     /** The server channel belongs to the calling loop, so both steps complete inside this call. */
-    private void bind(Address address, AcceptHandler handler) {
+    private void bindAddress(Address address, AcceptHandler handler) {
         InetSocketAddress resolved = HostResolver.resolveBlocking(address);
         if (resolved.isUnresolved()) {
             throw createListenError(address, new IOException("unknown host"));
@@ -197,7 +199,8 @@ final class NettyNetwork implements Network {
             }
             LOG.warn("Cannot accept a connection on {}: {}", address, cause.toString());
             context.channel().config().setAutoRead(false);
-            loop.schedule(ACCEPT_BACKOFF_NS, () -> context.channel().config().setAutoRead(true));
+            loop.scheduleTask(
+                    ACCEPT_BACKOFF_NS, () -> context.channel().config().setAutoRead(true));
         }
     }
 }

@@ -47,7 +47,7 @@ public final class NettyRuntime implements AutoCloseable {
 
     /** {@code fatalErrorHandler} receives whatever escapes a task or a callback, instead of the process halting. */
     public NettyRuntime(@Nullable TlsCredentials credentials, Consumer<Throwable> fatalErrorHandler) {
-        this.tls = credentials == null ? null : TlsContexts.create(credentials);
+        this.tls = credentials == null ? null : TlsContexts.createContexts(credentials);
         this.fatalErrorHandler = fatalErrorHandler;
     }
 

@@ -61,7 +61,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     }
 
     /** Takes ownership of {@code buffers}. */
-    void write(List<ByteBuf> buffers) {
+    void writeBuffers(List<ByteBuf> buffers) {
         if (onLoopThread) {
             writeAndFlush(buffers);
         } else {
@@ -119,7 +119,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         if (failed) {
             input.release();
         } else {
-            decoder.decode(input, frameConsumer);
+            decoder.decodeFrames(input, frameConsumer);
         }
     }
 
@@ -131,8 +131,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         submitBatch();
-        decoder.release();
-        loop.execute(connection::onChannelClosed);
+        decoder.releaseBuffers();
+        loop.executeTask(connection::onChannelClosed);
     }
 
     @Override
@@ -171,7 +171,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         if (onLoopThread) {
             loop.runGuarded(task);
         } else {
-            loop.execute(task);
+            loop.executeTask(task);
         }
     }
 
@@ -204,7 +204,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         if (undeliveredBytes.addAndGet(byteCount) > MAX_UNDELIVERED_BYTES) {
             updateAutoRead();
         }
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             frames.forEach(connection::onFrame);
             if (undeliveredBytes.getAndAdd(-byteCount) > MAX_UNDELIVERED_BYTES) {
                 loop.executeOn(channel.eventLoop(), this::updateAutoRead);

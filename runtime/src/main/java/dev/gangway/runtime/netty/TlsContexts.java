@@ -14,7 +14,7 @@ import javax.net.ssl.SSLException;
  * @param outgoing expects a node whose certificate names the host
  */
 record TlsContexts(SslContext nodeListener, SslContext clientListener, SslContext outgoing) {
-    static TlsContexts create(TlsCredentials credentials) {
+    static TlsContexts createContexts(TlsCredentials credentials) {
         try {
             return new TlsContexts(
                     credentials.createListenerContext(credentials.getNodeTrustManager()),

@@ -41,13 +41,13 @@ public final class TlsCredentials {
      * @param keyFile its unencrypted private key
      * @throws IOException with a message that names the file and the cause
      */
-    public static TlsCredentials load(Path caFile, Path certificateFile, Path keyFile) throws IOException {
+    public static TlsCredentials loadCredentials(Path caFile, Path certificateFile, Path keyFile) throws IOException {
         for (Path file : new Path[] {caFile, certificateFile, keyFile}) {
             if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
                 throw new IOException("TLS file " + file + " does not exist or is not readable");
             }
         }
-        return PemLoader.load(caFile, certificateFile, keyFile);
+        return PemLoader.loadCredentials(caFile, certificateFile, keyFile);
     }
 
     public KeyManager getKeyManager() {
@@ -95,7 +95,7 @@ public final class TlsCredentials {
 
     /** Netty offers its PEM parser to subclasses only. */
     private abstract static class PemLoader extends SslContext {
-        static TlsCredentials load(Path caFile, Path certificateFile, Path keyFile) throws IOException {
+        static TlsCredentials loadCredentials(Path caFile, Path certificateFile, Path keyFile) throws IOException {
             X509Certificate[] authorities = readCertificates(caFile);
             X509Certificate[] chain = readCertificates(certificateFile);
             PrivateKey key = readKey(keyFile, chain[0].getPublicKey().getAlgorithm());

@@ -48,14 +48,15 @@ class FileDiskTest {
 
     @Test
     void appliesMutationsInSubmissionOrder() throws IOException {
-        disk.write("a/b/file", 0, encode("0123456789"), this::recordError);
-        disk.truncate("a/b/file", 4, this::recordError);
-        ByteBuf composite = Unpooled.wrappedBuffer(encode("ab"), encode("cd"));
-        disk.write("a/b/file", 4, composite, this::recordError);
-        waitFor(callback -> disk.sync("a/b/file", callback));
+        disk.writeFile("a/b/file", 0, encodeText("0123456789"), this::recordError);
+        disk.truncateFile("a/b/file", 4, this::recordError);
+        ByteBuf composite = Unpooled.wrappedBuffer(encodeText("ab"), encodeText("cd"));
+        disk.writeFile("a/b/file", 4, composite, this::recordError);
+        waitFor(callback -> disk.syncFile("a/b/file", callback));
         assertThat(composite.refCnt()).isZero();
-        assertThat(read("a/b/file", new long[] {6, 0, 2}, new int[] {2, 2, 1})).isEqualTo("cd012");
-        assertThat(decode(disk.readBlocking("a/b/file", 5, 100))).isEqualTo("bcd");
+        assertThat(readText("a/b/file", new long[] {6, 0, 2}, new int[] {2, 2, 1}))
+                .isEqualTo("cd012");
+        assertThat(decodeText(disk.readBlocking("a/b/file", 5, 100))).isEqualTo("bcd");
         assertThat(disk.listDirectory("")).containsExactly("a");
         assertThat(disk.listDirectory("missing")).isEmpty();
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("a/b/file"))))
@@ -66,41 +67,41 @@ class FileDiskTest {
 
     @Test
     void failsShortReadsAndReadsOfMissingFiles() {
-        waitFor(callback -> disk.write("file", 0, encode("abc"), callback));
-        assertThatThrownBy(() -> read("file", 4)).hasCauseInstanceOf(EOFException.class);
-        assertThatThrownBy(() -> read("missing", 1)).hasCauseInstanceOf(NoSuchFileException.class);
+        waitFor(callback -> disk.writeFile("file", 0, encodeText("abc"), callback));
+        assertThatThrownBy(() -> readText("file", 4)).hasCauseInstanceOf(EOFException.class);
+        assertThatThrownBy(() -> readText("missing", 1)).hasCauseInstanceOf(NoSuchFileException.class);
     }
 
     @Test
     void readsTheNewContentAfterReplace() throws IOException {
-        waitFor(callback -> disk.replace("a/file", encode("old"), callback));
-        assertThat(read("a/file", 3)).isEqualTo("old");
-        waitFor(callback -> disk.replace("a/file", encode("new"), callback));
-        assertThat(read("a/file", 3)).isEqualTo("new");
+        waitFor(callback -> disk.replaceFile("a/file", encodeText("old"), callback));
+        assertThat(readText("a/file", 3)).isEqualTo("old");
+        waitFor(callback -> disk.replaceFile("a/file", encodeText("new"), callback));
+        assertThat(readText("a/file", 3)).isEqualTo("new");
         assertThat(disk.listDirectory("a")).containsExactly("file");
     }
 
     @Test
     void overwritesMovedFileInPlace() throws IOException {
-        waitFor(callback -> disk.writeDurably("a/old", 0, encode("0123"), callback));
-        disk.move("a/old", "b/c/new", this::recordError);
-        waitFor(callback -> disk.writeDurably("b/c/new", 1, encode("ab"), callback));
+        waitFor(callback -> disk.writeDurably("a/old", 0, encodeText("0123"), callback));
+        disk.moveFile("a/old", "b/c/new", this::recordError);
+        waitFor(callback -> disk.writeDurably("b/c/new", 1, encodeText("ab"), callback));
 
-        assertThat(read("b/c/new", 4)).isEqualTo("0ab3");
-        assertThatThrownBy(() -> read("a/old", 1)).hasCauseInstanceOf(NoSuchFileException.class);
+        assertThat(readText("b/c/new", 4)).isEqualTo("0ab3");
+        assertThatThrownBy(() -> readText("a/old", 1)).hasCauseInstanceOf(NoSuchFileException.class);
     }
 
     @Test
     void ordersDirectoryDeletionWithTheMutationsBelowIt() throws IOException {
         for (int round = 0; round < 20; round++) {
             for (int index = 0; index < 20; index++) {
-                disk.write("shards/1/old-" + index, 0, encode("old"), this::recordError);
+                disk.writeFile("shards/1/old-" + index, 0, encodeText("old"), this::recordError);
             }
-            disk.delete("shards/1", this::recordError);
-            waitFor(callback -> disk.write("shards/1/new", 0, encode("new"), callback));
+            disk.deletePath("shards/1", this::recordError);
+            waitFor(callback -> disk.writeFile("shards/1/new", 0, encodeText("new"), callback));
             assertThat(disk.listDirectory("shards/1")).containsExactly("new");
         }
-        waitFor(callback -> disk.delete("missing/file", callback));
+        waitFor(callback -> disk.deletePath("missing/file", callback));
         await().untilAsserted(() -> assertThat(root.resolve(".trash")).isEmptyDirectory());
     }
 
@@ -108,10 +109,10 @@ class FileDiskTest {
     void servesMoreFilesThanItKeepsOpen() {
         for (int index = 100; index < 700; index++) {
             String name = Integer.toString(index);
-            waitFor(callback -> disk.write(name, 0, encode(name), callback));
+            waitFor(callback -> disk.writeFile(name, 0, encodeText(name), callback));
         }
         for (int index = 100; index < 700; index++) {
-            assertThat(read(Integer.toString(index), 3)).isEqualTo(Integer.toString(index));
+            assertThat(readText(Integer.toString(index), 3)).isEqualTo(Integer.toString(index));
         }
     }
 
@@ -141,16 +142,16 @@ class FileDiskTest {
         assertThat(result.join()).isNull();
     }
 
-    private String read(String path, int length) {
-        return read(path, new long[] {0}, new int[] {length});
+    private String readText(String path, int length) {
+        return readText(path, new long[] {0}, new int[] {length});
     }
 
-    private String read(String path, long[] positions, int[] lengths) {
+    private String readText(String path, long[] positions, int[] lengths) {
         CompletableFuture<String> result = new CompletableFuture<>();
         disk.readRanges(path, positions, lengths, new Disk.ReadCallback() {
             @Override
             public void onData(ByteBuf data) {
-                result.complete(decode(data));
+                result.complete(decodeText(data));
             }
 
             @Override
@@ -161,11 +162,11 @@ class FileDiskTest {
         return result.join();
     }
 
-    private static ByteBuf encode(String text) {
+    private static ByteBuf encodeText(String text) {
         return Unpooled.copiedBuffer(text, UTF_8);
     }
 
-    private static String decode(ByteBuf data) {
+    private static String decodeText(ByteBuf data) {
         String text = data.toString(UTF_8);
         data.release();
         return text;

@@ -25,9 +25,9 @@ class FrameCodecTest {
         for (int index = 0; index < 20; index++) {
             expected.add(new byte[random.nextInt(1 << random.nextInt(19))]);
             random.nextBytes(expected.get(index));
-            encoder.add(allocator.directBuffer().writeBytes(expected.get(index)));
+            encoder.addFrame(allocator.directBuffer().writeBytes(expected.get(index)));
         }
-        ByteBuf stream = Unpooled.wrappedBuffer(encoder.drain().toArray(ByteBuf[]::new));
+        ByteBuf stream = Unpooled.wrappedBuffer(encoder.drainBuffers().toArray(ByteBuf[]::new));
         FrameDecoder decoder = new FrameDecoder(allocator, Network.MAX_FRAME_BYTES, capacity -> {});
         List<byte[]> actual = new ArrayList<>();
         while (stream.isReadable()) {
@@ -35,7 +35,7 @@ class FrameCodecTest {
             ByteBuf input = target == null ? allocator.directBuffer(1 << 16) : target;
             int limit = Math.min(stream.readableBytes(), input.writableBytes());
             input.writeBytes(stream, Math.min(limit, 1 + random.nextInt(1 << random.nextInt(18))));
-            decoder.decode(input, frame -> {
+            decoder.decodeFrames(input, frame -> {
                 actual.add(ByteBufUtil.getBytes(frame));
                 frame.release();
             });
@@ -48,9 +48,9 @@ class FrameCodecTest {
     @Example
     void allocatesForTheBytesReceivedNotForTheLengthPrefix() {
         FrameDecoder decoder = new FrameDecoder(allocator, Network.MAX_FRAME_BYTES, capacity -> {});
-        decoder.decode(Unpooled.buffer().writeInt(Network.MAX_FRAME_BYTES).writeZero(10), ByteBuf::release);
+        decoder.decodeFrames(Unpooled.buffer().writeInt(Network.MAX_FRAME_BYTES).writeZero(10), ByteBuf::release);
         assertThat(allocator.metric().usedDirectMemory()).isEqualTo(FrameDecoder.MIN_CAPACITY_BYTES);
-        decoder.release();
+        decoder.releaseBuffers();
         assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
 }

@@ -51,7 +51,7 @@ class NettyRuntimeTest {
     @ValueSource(ints = {0, 2})
     void echoesFramesOfEverySizeInOrder(int ioThreadCount) throws Exception {
         Environment environment = runtime.createEnvironment("test", ioThreadCount);
-        Address address = listen(environment, EchoListener::new);
+        Address address = startListener(environment, EchoListener::new);
         Random random = new Random(1);
         List<byte[]> expected = new ArrayList<>();
         for (int index = 0; index < 500; index++) {
@@ -61,7 +61,7 @@ class NettyRuntimeTest {
         RecordingListener client = new RecordingListener();
         Connection connection = callOnLoop(environment, () -> {
             Connection opened = environment.network().connect(new Address("localhost", address.port()), client);
-            expected.forEach(frame -> opened.send(Unpooled.wrappedBuffer(frame)));
+            expected.forEach(frame -> opened.sendFrame(Unpooled.wrappedBuffer(frame)));
             return opened;
         });
         for (byte[] frame : expected) {
@@ -75,8 +75,8 @@ class NettyRuntimeTest {
     void deliversFramesThatWereSentBeforeClose(int ioThreadCount) throws Exception {
         Environment environment = runtime.createEnvironment("test", ioThreadCount);
         RecordingListener server = new RecordingListener();
-        Address address = listen(environment, connection -> {
-            connection.send(Unpooled.wrappedBuffer(new byte[] {7}));
+        Address address = startListener(environment, connection -> {
+            connection.sendFrame(Unpooled.wrappedBuffer(new byte[] {7}));
             connection.close();
             return server;
         });
@@ -93,7 +93,7 @@ class NettyRuntimeTest {
         Environment environment = runtime.createEnvironment("test", ioThreadCount);
         RecordingListener server = new RecordingListener();
         CompletableFuture<Connection> accepted = new CompletableFuture<>();
-        Address address = listen(environment, connection -> {
+        Address address = startListener(environment, connection -> {
             connection.setReadEnabled(false);
             accepted.complete(connection);
             return server;
@@ -101,14 +101,14 @@ class NettyRuntimeTest {
         Connection sender =
                 callOnLoop(environment, () -> environment.network().connect(address, new RecordingListener()));
         Connection receiver = accepted.get();
-        environment.loop().execute(() -> {
+        environment.loop().executeTask(() -> {
             for (int index = 0; index < 64; index++) {
-                sender.send(Unpooled.wrappedBuffer(new byte[1 << 20]));
+                sender.sendFrame(Unpooled.wrappedBuffer(new byte[1 << 20]));
             }
         });
         assertThat(server.frames.poll(200, TimeUnit.MILLISECONDS)).isNull();
         assertThat(callOnLoop(environment, sender::getPendingBytes)).isPositive();
-        environment.loop().execute(() -> receiver.setReadEnabled(true));
+        environment.loop().executeTask(() -> receiver.setReadEnabled(true));
         await().until(() -> server.frames.size() == 64);
     }
 
@@ -122,7 +122,7 @@ class NettyRuntimeTest {
                 throw new MalformedFrameException("expected by the test");
             }
         };
-        Address address = listen(environment, connection -> server);
+        Address address = startListener(environment, connection -> server);
         try (Socket socket = new Socket(address.host(), address.port())) {
             socket.getOutputStream()
                     .write(ByteBufUtil.getBytes(
@@ -174,7 +174,8 @@ class NettyRuntimeTest {
         ByteBuf frame = Unpooled.buffer().writeZero(10_000);
         environment
                 .loop()
-                .execute(() -> environment.network().connect(address, client).send(frame));
+                .executeTask(
+                        () -> environment.network().connect(address, client).sendFrame(frame));
         client.closed.get();
         assertThat(frame.refCnt()).isZero();
     }
@@ -182,8 +183,8 @@ class NettyRuntimeTest {
     @Test
     void listenNamesTheAddressThatIsInUse() throws Exception {
         Environment environment = runtime.createEnvironment("test", 0);
-        Address address = listen(environment, EchoListener::new);
-        assertThatThrownBy(() -> listen(environment, address, EchoListener::new))
+        Address address = startListener(environment, EchoListener::new);
+        assertThatThrownBy(() -> startListener(environment, address, EchoListener::new))
                 .cause()
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("cannot listen on address=" + address);
@@ -193,10 +194,10 @@ class NettyRuntimeTest {
     void runsTimersInDeadlineOrderAndSkipsCanceledOnes() {
         EventLoop loop = runtime.createEnvironment("test", 0).loop();
         List<String> events = new CopyOnWriteArrayList<>();
-        loop.execute(() -> {
-            loop.schedule(0, () -> events.add("first"));
-            loop.schedule(100_000, () -> events.add("canceled")).cancel();
-            loop.schedule(200_000, () -> events.add("second"));
+        loop.executeTask(() -> {
+            loop.scheduleTask(0, () -> events.add("first"));
+            loop.scheduleTask(100_000, () -> events.add("canceled")).cancel();
+            loop.scheduleTask(200_000, () -> events.add("second"));
         });
         await().untilAsserted(() -> assertThat(events).containsExactly("first", "second"));
     }
@@ -204,11 +205,11 @@ class NettyRuntimeTest {
     @Test
     void passesEscapedExceptionsToTheFatalErrorHandler() throws Exception {
         Environment environment = runtime.createEnvironment("test", 0);
-        environment.loop().execute(() -> {
+        environment.loop().executeTask(() -> {
             throw new OutOfMemoryError("in task");
         });
         assertThat(fatalErrors.take()).hasMessage("in task");
-        Address address = listen(environment, connection -> new RecordingListener() {
+        Address address = startListener(environment, connection -> new RecordingListener() {
             @Override
             public void onFrame(ByteBuf frame) {
                 throw new IllegalStateException("in listener");
@@ -220,12 +221,12 @@ class NettyRuntimeTest {
         }
     }
 
-    private static Address listen(Environment environment, Function<Connection, Connection.Listener> acceptor)
+    private static Address startListener(Environment environment, Function<Connection, Connection.Listener> acceptor)
             throws IOException {
-        return listen(environment, findFreeAddress(), acceptor);
+        return startListener(environment, findFreeAddress(), acceptor);
     }
 
-    private static Address listen(
+    private static Address startListener(
             Environment environment, Address address, Function<Connection, Connection.Listener> acceptor) {
         return callOnLoop(environment, () -> {
             environment.network().listen(address, acceptor);
@@ -243,7 +244,7 @@ class NettyRuntimeTest {
     }
 
     private static <T> T callOnLoop(Environment environment, Supplier<T> supplier) {
-        return CompletableFuture.supplyAsync(supplier, environment.loop()::execute)
+        return CompletableFuture.supplyAsync(supplier, environment.loop()::executeTask)
                 .join();
     }
 
@@ -262,7 +263,7 @@ class NettyRuntimeTest {
     private record EchoListener(Connection connection) implements Connection.Listener {
         @Override
         public void onFrame(ByteBuf frame) {
-            connection.send(frame.retain());
+            connection.sendFrame(frame.retain());
         }
 
         @Override

@@ -14,7 +14,7 @@ public final class EpochJump {
         Metadata metadata = new Metadata();
         TaskGroup group = null;
         for (byte[] command : committedCommands) {
-            metadata.apply(MetadataCodec.decode(command, Command.class));
+            metadata.applyCommand(MetadataCodec.decodeValue(command, Command.class));
             Job current = metadata.findJob(jobName);
             group = current == null || current.findActiveGroup() == null ? group : current.findActiveGroup();
         }
@@ -31,6 +31,6 @@ public final class EpochJump {
                         last.emitPositions(),
                         job.progress().commitTimeMs()),
                 new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "aged", null, null));
-        return MetadataCodec.encode(new Command(1, metadata.getLastCommandId(), changes));
+        return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), changes));
     }
 }

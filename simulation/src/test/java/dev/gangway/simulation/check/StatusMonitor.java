@@ -61,7 +61,7 @@ public final class StatusMonitor {
     }
 
     private void pollStatus() {
-        cluster.getSimulator().schedule(POLL_INTERVAL, this::pollStatus);
+        cluster.getSimulator().scheduleAction(POLL_INTERVAL, this::pollStatus);
         cluster.chooseAdminEndpoint()
                 .<Status>sendRequest(
                         REQUEST_TIMEOUT_MS,

@@ -72,7 +72,7 @@ public final class AdminSession {
                                     || response.get()
                                             .filter(AdminSession::isRetriable)
                                             .isPresent()) {
-                                cluster.getSimulator().schedule(RETRY_BACKOFF, this::sendOldestCommand);
+                                cluster.getSimulator().scheduleAction(RETRY_BACKOFF, this::sendOldestCommand);
                                 return;
                             }
                             LOG.info(

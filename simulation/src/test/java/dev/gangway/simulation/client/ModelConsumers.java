@@ -34,7 +34,7 @@ public final class ModelConsumers {
     }
 
     private void discoverTopics() {
-        cluster.getSimulator().schedule(DISCOVERY_INTERVAL, this::discoverTopics);
+        cluster.getSimulator().scheduleAction(DISCOVERY_INTERVAL, this::discoverTopics);
         for (TopicInfo topic : cluster.refreshTopology().topics()) {
             if (topic.kind() != TopicKind.CHANGELOG && topicIds.add(topic.id())) {
                 for (int partition = 0; partition < topic.partitionCount(); partition++) {

@@ -61,7 +61,7 @@ public final class ModelProducer {
             endTimeMs = scheduleTimeMs;
             scheduleTimeMs -= HISTORY_MS;
         }
-        simulator.schedule(Duration.ofMillis(random.nextLong(BATCH_INTERVAL_MS)), this::runTick);
+        simulator.scheduleAction(Duration.ofMillis(random.nextLong(BATCH_INTERVAL_MS)), this::runTick);
     }
 
     /** Pauses for one second, unless the producer is behind already. */
@@ -93,7 +93,7 @@ public final class ModelProducer {
             closeConnections();
             return;
         }
-        simulator.schedule(Duration.ofMillis(BATCH_INTERVAL_MS), this::runTick);
+        simulator.scheduleAction(Duration.ofMillis(BATCH_INTERVAL_MS), this::runTick);
         long nowMs = simulator.getCurrentTimeMs();
         long throughMs = Math.min(
                 Math.min(nowMs, endTimeMs), scheduleTimeMs + MAX_BACKLOG_INTERVALS_PER_BATCH * BATCH_INTERVAL_MS);
@@ -135,7 +135,7 @@ public final class ModelProducer {
         closed = true;
         for (SimulatedHost host : cluster.getLogNodes()) {
             Endpoint<PartitionService> endpoint = cluster.getLogEndpoint(host.getName());
-            endpoint.loop().execute(() -> endpoint.service().closeProducerConnection(settings.producerId(), true));
+            endpoint.loop().executeTask(() -> endpoint.service().closeProducerConnection(settings.producerId(), true));
         }
     }
 }

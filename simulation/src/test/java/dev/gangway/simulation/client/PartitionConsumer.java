@@ -60,7 +60,7 @@ final class PartitionConsumer {
     }
 
     private void scheduleFetch() {
-        simulator.schedule(Duration.ofMillis(finishing ? 1 : random.nextInt(400)), this::sendFetch);
+        simulator.scheduleAction(Duration.ofMillis(finishing ? 1 : random.nextInt(400)), this::sendFetch);
     }
 
     private void sendFetch() {
@@ -76,7 +76,7 @@ final class PartitionConsumer {
                         REQUEST_TIMEOUT_MS,
                         (service, reply) -> {
                             PartitionService.OffsetRange range = service.getOffsetRange(topic.id(), partition);
-                            service.read(topic.id(), partition, offset, maxBytes, result -> {
+                            service.readPartition(topic.id(), partition, offset, maxBytes, result -> {
                                 reply.accept(new Fetch(range, result.status(), ByteBufUtil.getBytes(result.batches())));
                                 result.batches().release();
                             });

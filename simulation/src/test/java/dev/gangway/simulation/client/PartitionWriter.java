@@ -68,7 +68,7 @@ final class PartitionWriter {
             cluster.getLogEndpoint(leaderId)
                     .<PartitionService.ProduceResult>sendRequest(
                             settings.requestTimeoutMs(),
-                            (service, reply) -> service.produce(
+                            (service, reply) -> service.appendBatch(
                                     settings.producerId(), topic.id(), partition, encodeBatch(batch), reply),
                             result -> {
                                 if (retryCount == retryCountAtSend) {
@@ -108,7 +108,7 @@ final class PartitionWriter {
         retryCount++;
         sentCount = 0;
         backingOff = true;
-        simulator.schedule(RETRY_BACKOFF, () -> {
+        simulator.scheduleAction(RETRY_BACKOFF, () -> {
             backingOff = false;
             leaderId = cluster.getShard(topic, partition).leader();
             sendBatches();

@@ -52,7 +52,7 @@ public final class ConsensusGroup {
         this.simulator = simulator;
         random = simulator.getRandom();
         majority = replicaCount / 2 + 1;
-        simulator.schedule(TICK, this::runTick);
+        simulator.scheduleAction(TICK, this::runTick);
     }
 
     MetadataLog createReplica(SimulatedProcess process, EventLoop loop) {
@@ -82,7 +82,7 @@ public final class ConsensusGroup {
     }
 
     void transferLeadership(ConsensusReplica requester) {
-        simulator.schedule(TICK, () -> {
+        simulator.scheduleAction(TICK, () -> {
             if (requester.equals(leader)) {
                 electLeader(listConnectedReplicas(requester).stream()
                         .filter(replica -> !replica.equals(requester))
@@ -94,7 +94,7 @@ public final class ConsensusGroup {
     void proposeCommand(long proposerTerm, byte[] command) {
         if (proposerTerm == term) {
             proposals.add(command);
-            simulator.schedule(Duration.ofNanos(random.nextLong(500_000, 5_000_000)), () -> commitProposals(1));
+            simulator.scheduleAction(Duration.ofNanos(random.nextLong(500_000, 5_000_000)), () -> commitProposals(1));
         }
     }
 
@@ -118,7 +118,7 @@ public final class ConsensusGroup {
     }
 
     private void runTick() {
-        simulator.schedule(TICK, this::runTick);
+        simulator.scheduleAction(TICK, this::runTick);
         if (hasQuorum(leader)) {
             resetElectionTimeout();
             commitProposals(proposals.size());

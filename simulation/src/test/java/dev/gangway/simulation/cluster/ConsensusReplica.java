@@ -35,7 +35,7 @@ final class ConsensusReplica implements MetadataLog {
     }
 
     @Override
-    public void append(byte[] command) {
+    public void appendCommand(byte[] command) {
         group.proposeCommand(announcedTerm, command);
     }
 
@@ -60,17 +60,17 @@ final class ConsensusReplica implements MetadataLog {
     void deliverCommands(List<byte[]> commands, ConsensusGroup.Snapshot snapshot) {
         if (deliveredCount < snapshot.commandCount()) {
             deliveredCount = snapshot.commandCount();
-            loop.execute(() -> stateMachine.restoreSnapshot(snapshot.state()));
+            loop.executeTask(() -> stateMachine.restoreSnapshot(snapshot.state()));
         }
         while (deliveredCount < commands.size()) {
             byte[] command = commands.get(deliveredCount++);
-            loop.execute(() -> stateMachine.apply(command));
+            loop.executeTask(() -> stateMachine.applyCommand(command));
         }
     }
 
     void takeSnapshot(Consumer<ConsensusGroup.Snapshot> callback) {
         int commandCount = deliveredCount;
-        loop.execute(() -> callback.accept(new ConsensusGroup.Snapshot(commandCount, stateMachine.takeSnapshot())));
+        loop.executeTask(() -> callback.accept(new ConsensusGroup.Snapshot(commandCount, stateMachine.takeSnapshot())));
     }
 
     void announceLeading(long term) {
@@ -87,7 +87,7 @@ final class ConsensusReplica implements MetadataLog {
 
     private void announceRole(long term, @Nullable String leaderId) {
         knownLeaderId = leaderId;
-        loop.execute(() -> {
+        loop.executeTask(() -> {
             announcedTerm = term;
             stateMachine.onLeadershipChange(term != NO_TERM, leaderId);
         });

@@ -20,13 +20,14 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
     /** {@code callback} runs once, outside every host. Its argument is empty after a reset or a timeout. */
     public <T> void sendRequest(long timeoutMs, BiConsumer<S, Consumer<T>> request, Consumer<Optional<T>> callback) {
         CompletableFuture<Optional<T>> response = new CompletableFuture<>();
-        var unused = response.thenAccept(result -> simulator.schedule(RESPONSE_DELAY, () -> callback.accept(result)));
-        loop.execute(() -> request.accept(service, result -> response.complete(Optional.of(result))));
+        var unused =
+                response.thenAccept(result -> simulator.scheduleAction(RESPONSE_DELAY, () -> callback.accept(result)));
+        loop.executeTask(() -> request.accept(service, result -> response.complete(Optional.of(result))));
         watchRequest(response, simulator.getCurrentTimeMs() + timeoutMs);
     }
 
     private <T> void watchRequest(CompletableFuture<Optional<T>> response, long deadlineMs) {
-        simulator.schedule(CHECK_INTERVAL, () -> {
+        simulator.scheduleAction(CHECK_INTERVAL, () -> {
             boolean reset = !process.isRunning() && process.getHost().isPoweredOn();
             if (reset || simulator.getCurrentTimeMs() >= deadlineMs) {
                 response.complete(Optional.empty());

@@ -143,7 +143,7 @@ public final class SimulatedCluster {
     }
 
     private void restartWorkers() {
-        workers.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::restart);
+        workers.stream().filter(SimulatedHost::isRunning).forEach(SimulatedHost::restartProcess);
     }
 
     /** Returns the newest topology that any log node has had. */

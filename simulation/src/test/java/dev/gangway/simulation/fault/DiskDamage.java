@@ -46,15 +46,15 @@ final class DiskDamage {
 
     /** Kills the node. */
     void wipeDisk() {
-        host.kill();
+        host.killProcess();
         if (logNodeCount > 1) {
-            host.getDisk().wipe();
+            host.getDisk().eraseFiles();
         }
     }
 
     /** Kills the node. */
     void restoreOldDisk() {
-        host.kill();
+        host.killProcess();
         if (logNodeCount > 1) {
             host.getDisk().restoreSnapshot(oldDisk);
         }

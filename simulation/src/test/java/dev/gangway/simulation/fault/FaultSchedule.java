@@ -114,7 +114,7 @@ public final class FaultSchedule {
         faultCount++;
         LOG.info("Injecting {} with host={} damagedHost={}", kind, host, damage.getHost());
         switch (kind) {
-            case KILL -> stopHost(host, host::kill);
+            case KILL -> stopHost(host, host::killProcess);
             case POWER_LOSS -> stopHost(host, host::cutPower);
             case CLUSTER_POWER_LOSS -> cutAllPower();
             case POWER_LOSS_DURING_SYNC -> {
@@ -125,8 +125,8 @@ public final class FaultSchedule {
                 cutAllPower();
             }
             case PAUSE -> {
-                host.pause();
-                scheduleRepair("resume " + host, host::resume);
+                host.pauseProcess();
+                scheduleRepair("resume " + host, host::resumeProcess);
             }
             case ISOLATION -> cutLinks(List.of(host), simulator.getHosts(), network::cutLink);
             case PARTITION -> {
@@ -185,7 +185,7 @@ public final class FaultSchedule {
 
     private void startHost(SimulatedHost host) {
         if (!host.isRunning() && !damage.isDestroyed(host)) {
-            host.restart();
+            host.restartProcess();
         }
     }
 
@@ -216,7 +216,7 @@ public final class FaultSchedule {
     private void injectZombie(SimulatedHost worker) {
         network.cutOneWay(worker, chooseElement(random, cluster.getLogNodes()));
         runForMs(random.nextInt(150));
-        network.isolate(worker);
+        network.isolateHost(worker);
         runForMs(1_500);
         cluster.getLogNodes().forEach(peer -> network.healLink(worker, peer));
         runForMs(random.nextInt(2_000));
@@ -237,7 +237,7 @@ public final class FaultSchedule {
         cluster.getLogNodes().forEach(peer -> network.cutLink(lagging, peer));
         runForMs(random.nextInt(100, 600));
         damage.restoreOldDisk();
-        stopHost(complete, complete::kill);
+        stopHost(complete, complete::killProcess);
         cluster.getLogNodes().forEach(peer -> network.healLink(lagging, peer));
         startHost(damage.getHost());
     }
@@ -248,7 +248,7 @@ public final class FaultSchedule {
             repair.run();
         };
         pendingRepairs.add(loggedRepair);
-        simulator.schedule(
+        simulator.scheduleAction(
                 Duration.ofMillis(random.nextInt(chooseInt(random, 50, 500, 1_500, 1_500, 3_000, 8_000))), () -> {
                     if (pendingRepairs.remove(loggedRepair)) {
                         loggedRepair.run();

@@ -62,7 +62,8 @@ public final class OperatorActions {
                 session.submitCommand(
                         "suspend " + job.name(),
                         (service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, job.name())));
-                cluster.getSimulator().schedule(Duration.ofMillis(random.nextInt(2_000)), () -> resumeJob(job.name()));
+                cluster.getSimulator()
+                        .scheduleAction(Duration.ofMillis(random.nextInt(2_000)), () -> resumeJob(job.name()));
             }
             case 1, 2 -> {
                 if (choosePercent(random, 30)) {

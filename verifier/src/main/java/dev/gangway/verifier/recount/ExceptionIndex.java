@@ -111,7 +111,7 @@ final class ExceptionIndex {
         return watermarks != null && watermarks.longStream().anyMatch(time -> time >= fromMs && time <= throughMs);
     }
 
-    void forgetLateCopiesBefore(long horizonMs) {
+    void evictLateCopiesBefore(long horizonMs) {
         lateWatermarksById.values().removeIf(watermarks -> {
             watermarks.removeIf((long watermarkMs) -> watermarkMs < horizonMs);
             return watermarks.isEmpty();

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
  * Checks that each key's count rows are in one partition, in increasing window order. Beyond {@code maxKeyCount} keys
- * it forgets those whose last row is in the older half of the remembered period.
+ * it evicts those whose last row is in the older half of the remembered period.
  */
 final class KeyOrderChecker {
     private static final long ABSENT = Long.MIN_VALUE;
@@ -31,7 +31,7 @@ final class KeyOrderChecker {
         long lastRow = lastRows.put(entries[start + RowMatcher.KEY], row);
         if (lastRow == ABSENT) {
             if (lastRows.size() > maxKeyCount) {
-                forgetOlderKeys(row);
+                evictOlderKeys(row);
             }
             return true;
         }
@@ -49,7 +49,7 @@ final class KeyOrderChecker {
         return row != lastRow;
     }
 
-    private void forgetOlderKeys(long newestRow) {
+    private void evictOlderKeys(long newestRow) {
         long middleRow = lastRows.values().longStream().min().orElseThrow() / 2 + newestRow / 2;
         lastRows.values().removeIf((long row) -> row <= middleRow);
     }

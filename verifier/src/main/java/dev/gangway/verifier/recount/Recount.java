@@ -138,7 +138,7 @@ public final class Recount {
         });
         if (horizonMs < END_MS && horizonMs >= lastSweepMs + SWEEP_INTERVAL_MS) {
             lastSweepMs = horizonMs;
-            exceptions.forgetLateCopiesBefore(horizonMs);
+            exceptions.evictLateCopiesBefore(horizonMs);
             long overdueMs = horizonMs - job.findRetentionMs() - MAX_ROW_DELAY_MS;
             parallel.runEach(matchers, matcher -> matcher.reportUnmatchedThrough(overdueMs));
         }

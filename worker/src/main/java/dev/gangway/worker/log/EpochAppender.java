@@ -135,7 +135,7 @@ public final class EpochAppender {
             previousPayloadBytes = byteCount;
             unacknowledgedBytes += byteCount;
             unacknowledgedCountsByEpoch.merge(epoch, 1, Integer::sum);
-            log.submit(
+            log.submitRequest(
                     EpochAppender.this,
                     shardId,
                     requestId -> new LogRequest.Append(

@@ -87,7 +87,7 @@ public final class LogClient {
      * @param owner identifies the request in {@link #cancelRequests} and {@link #listAwaitedNodes}
      * @param factory builds the request for a given request id
      */
-    public void submit(
+    public void submitRequest(
             Object owner, int shardId, LongFunction<LogRequest> factory, ByteBuf payload, Callback callback) {
         ShardQueue queue = queuesByShardId.computeIfAbsent(shardId, ShardQueue::new);
         Request request = new Request(owner, queue, factory, payload, callback);
@@ -102,7 +102,7 @@ public final class LogClient {
         for (ShardQueue queue : queuesByShardId.values()) {
             List.copyOf(queue.requests).stream()
                     .filter(request -> request.owner.equals(owner))
-                    .forEach(Request::finish);
+                    .forEach(Request::finishRequest);
         }
     }
 
@@ -156,7 +156,7 @@ public final class LogClient {
             }
         }
 
-        void finish() {
+        void finishRequest() {
             detachFromNode();
             queue.requests.remove(this);
             payload.release();
@@ -186,7 +186,7 @@ public final class LogClient {
 
         void scheduleRetry() {
             if (retryTimer == null) {
-                retryTimer = environment.loop().schedule(backoffNs, this::sendDetachedRequests);
+                retryTimer = environment.loop().scheduleTask(backoffNs, this::sendDetachedRequests);
                 backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
             }
         }
@@ -233,8 +233,8 @@ public final class LogClient {
             request.node = this;
             request.requestId = nextRequestId++;
             requestsById.put(request.requestId, request);
-            ByteBuf header = LogRequest.CODEC.encode(getAllocator(), request.factory.apply(request.requestId));
-            connection.send(
+            ByteBuf header = LogRequest.CODEC.encodeMessage(getAllocator(), request.factory.apply(request.requestId));
+            connection.sendFrame(
                     request.payload.isReadable()
                             ? getAllocator()
                                     .compositeBuffer(2)
@@ -245,7 +245,7 @@ public final class LogClient {
         @Override
         public void onFrame(ByteBuf frame) {
             lastActivityNs = environment.loop().getNanoTime();
-            LogResponse response = LogResponse.CODEC.decode(frame);
+            LogResponse response = LogResponse.CODEC.decodeMessage(frame);
             Request request = requestsById.get(response.requestId());
             if (request == null) {
                 return;
@@ -256,7 +256,7 @@ public final class LogClient {
                 return;
             }
             request.queue.backoffNs = MIN_BACKOFF_NS;
-            request.finish();
+            request.finishRequest();
             request.callback.onResponse(response, frame);
         }
 

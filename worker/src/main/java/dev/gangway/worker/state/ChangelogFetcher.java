@@ -81,7 +81,7 @@ public final class ChangelogFetcher {
                 restoreAfter(replica, batches.getLastTimestamp(), callback);
             }
             // Tasks run in order, so the request is flushed first, and the responses are applied in order.
-            loop.execute(() -> {
+            loop.executeTask(() -> {
                 if (!closed) {
                     callback.accept(batches.applyTo(replica));
                 }
@@ -102,7 +102,7 @@ public final class ChangelogFetcher {
             return;
         }
         int shardId = log.getTopic(topicId).findShardId(id.keyGroup());
-        log.submit(
+        log.submitRequest(
                 this,
                 shardId,
                 requestId -> new LogRequest.FetchChangelog(

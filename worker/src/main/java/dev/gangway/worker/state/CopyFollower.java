@@ -71,7 +71,7 @@ public final class CopyFollower {
     /** Requires at least one key group. */
     public void start() {
 
-        timer = loop.schedule(policy.getPassIntervalNs() / ids.size(), this::followKeyGroup);
+        timer = loop.scheduleTask(policy.getPassIntervalNs() / ids.size(), this::followKeyGroup);
     }
 
     public void close() {
@@ -107,7 +107,8 @@ public final class CopyFollower {
             fetchBatches(replica, response.getLastTimestamp());
         }
         // The request is flushed before this timer runs.
-        timer = loop.schedule(0, () -> applySlice(replica, response.batches().iterator(), continues));
+        timer = loop.scheduleTask(
+                0, () -> applySlice(replica, response.batches().iterator(), continues));
     }
 
     /** A copy takes at most half of the time of a loop with tasks; more raised their latency (journal/recovery.md). */
@@ -129,7 +130,7 @@ public final class CopyFollower {
         sliceBytes = Math.max(MIN_SLICE_BYTES, Math.min(MAX_SLICE_BYTES, byteCount * SLICE_NS / Math.max(1, workNs)));
         if (batches.hasNext() || continues) {
             long pauseNs = policy.sharesLoop() ? workNs : 0;
-            timer = loop.schedule(pauseNs, () -> applySlice(replica, batches, continues));
+            timer = loop.scheduleTask(pauseNs, () -> applySlice(replica, batches, continues));
         } else {
             endResponse(replica, false);
         }

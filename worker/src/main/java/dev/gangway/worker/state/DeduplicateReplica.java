@@ -23,7 +23,7 @@ public final class DeduplicateReplica extends KeyGroupReplica {
 
     @Override
     void undoState(long watermark, long position) {
-        state.undo(watermark);
+        state.undoToWatermark(watermark);
     }
 
     @Override

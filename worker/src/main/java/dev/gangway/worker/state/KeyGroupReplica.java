@@ -104,7 +104,7 @@ public abstract class KeyGroupReplica {
     public void markCommitted(long watermark, long position) {
         committedThrough = Math.min(appliedThrough, watermark);
         releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
-        getState().release(releasedThrough);
+        getState().releaseUndoHistory(releasedThrough);
     }
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */

@@ -29,8 +29,8 @@ public final class WindowReplica extends KeyGroupReplica {
 
     @Override
     void undoState(long watermark, long position) {
-        state.rewind(Math.min(watermark, position));
-        state.undo(watermark);
+        state.rewindEmission(Math.min(watermark, position));
+        state.undoToWatermark(watermark);
         state.skipThrough(position);
     }
 

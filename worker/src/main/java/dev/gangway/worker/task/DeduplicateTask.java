@@ -76,11 +76,11 @@ final class DeduplicateTask {
     }
 
     void acceptEvent(int keyGroup, byte[] record, int offset, int length) {
-        replicas[keyGroup].getState().accept(record, offset, length);
+        replicas[keyGroup].getState().acceptRecord(record, offset, length);
     }
 
     void acceptException(int keyGroup, byte[] record, int offset, int length) {
-        exceptions[keyGroup].accept(record, offset, length);
+        exceptions[keyGroup].acceptRecord(record, offset, length);
     }
 
     void addBarrier(Barrier barrier) {
@@ -101,15 +101,15 @@ final class DeduplicateTask {
         if (nextPosition < keyGroups.length) {
             int keyGroup = keyGroups[nextPosition++];
             if (operator != null) {
-                operator.advance(
+                operator.advanceWatermark(
                         replicas[keyGroup].getState(), watermark, uniqueRows, changelogBatches, exceptions[keyGroup]);
                 replicas[keyGroup].markApplied(watermark);
             }
-            exceptions[keyGroup].advance(watermark, exceptionRows);
+            exceptions[keyGroup].advanceWatermark(watermark, exceptionRows);
             return null;
         }
         if (operator != null) {
-            operator.flush();
+            operator.flushCounts();
         }
         nextPosition = 0;
         return barriers.remove();

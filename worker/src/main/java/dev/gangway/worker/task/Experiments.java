@@ -22,7 +22,7 @@ public record Experiments(
     /** Limits one window key group to {@code workPerSecond} entries or rows. */
     public record SlowKeyGroup(int stageId, int keyGroup, long workPerSecond) {}
 
-    public static Experiments parse(Properties properties) {
+    public static Experiments parseProperties(Properties properties) {
         SlowKeyGroup slowKeyGroup = null;
         String text = properties.getProperty("gangway.slowKeyGroup");
         if (text != null) {
@@ -37,6 +37,6 @@ public record Experiments(
     }
 
     Cells chooseCells(List<Address> addresses) {
-        return maxCellSize == 0 ? Cells.choose(addresses) : Cells.divide(addresses, maxCellSize);
+        return maxCellSize == 0 ? Cells.chooseCells(addresses) : Cells.divideIntoCells(addresses, maxCellSize);
     }
 }

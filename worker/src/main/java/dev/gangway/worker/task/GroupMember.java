@@ -200,7 +200,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         switch (stageId) {
             case JobSpec.DEDUPLICATE_STAGE_ID -> deduplicate.acceptEvent(keyGroup, record, offset, length);
             case RecordRouter.EXCEPTIONS_STAGE_ID -> deduplicate.acceptException(keyGroup, record, offset, length);
-            default -> windows.accept(stageId, keyGroup, record, offset, length);
+            default -> windows.acceptRecord(stageId, keyGroup, record, offset, length);
         }
     }
 
@@ -270,8 +270,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         deployment.stages().forEach(stage -> ownersByStageId[stage.stageId()] = stage.keyGroupOwners());
         ownersByStageId[RecordRouter.EXCEPTIONS_STAGE_ID] =
                 deployment.stages().get(0).keyGroupOwners();
-        return (stageId, keyGroup, record, offset, length) ->
-                shuffle.send(round, ownersByStageId[stageId][keyGroup], stageId, keyGroup, record, offset, length);
+        return (stageId, keyGroup, record, offset, length) -> shuffle.sendRecord(
+                round, ownersByStageId[stageId][keyGroup], stageId, keyGroup, record, offset, length);
     }
 
     @Override
@@ -279,7 +279,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         lastProgressNs = services.loop().getNanoTime();
         if (!pollScheduled) {
             pollScheduled = true;
-            services.loop().schedule(0, this::pollTasks);
+            services.loop().scheduleTask(0, this::pollTasks);
         }
     }
 
@@ -289,7 +289,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
             return;
         }
         epochs.reportEpochs(appender, reports);
-        source.poll();
+        source.resumeBacklog();
         long startNs = services.loop().getNanoTime();
         long elapsedNs = 0;
         try {

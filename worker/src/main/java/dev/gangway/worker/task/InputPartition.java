@@ -39,9 +39,9 @@ final class InputPartition {
         return reader.getWatermark() == Watermarks.MAX;
     }
 
-    void read(LogResponse.InputPartition fetched, ByteBuf batches) {
+    void readBatches(LogResponse.InputPartition fetched, ByteBuf batches) {
         long watermark = reader.getWatermark();
-        reader.read(batches, fetched.events(), fetched.clockMs());
+        reader.readBatches(batches, fetched.events(), fetched.clockMs());
         stalledBytes = reader.getWatermark() == watermark
                 ? reader.getBytesAfter(watermark) - reader.getBytesAfter(watermark + 1)
                 : 0;

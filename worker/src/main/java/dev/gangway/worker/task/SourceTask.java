@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a member's input partitions and pushes their records into shuffle round 0.
  *
  * <p>When the coordinator closes an epoch, the task fetches once from each shard and then sends the barrier, so the
- * barrier carries the freshest watermark for one request per epoch. It fetches in between only to drain a backlog, or if
+ * barrier carries the latest watermark for one request per epoch. It fetches in between only to drain a backlog, or if
  * no epoch is closed for a while.
  */
 final class SourceTask {
@@ -111,7 +111,7 @@ final class SourceTask {
     }
 
     /** Resumes a backlog that credits or the pacer had stopped. */
-    void poll() {
+    void resumeBacklog() {
         fetchers.forEach(ShardFetcher::fetchBacklog);
     }
 
@@ -146,15 +146,15 @@ final class SourceTask {
         if (fetchTimer != null) {
             fetchTimer.cancel();
         }
-        fetchTimer = context.getServices().loop().schedule(MAX_FETCH_INTERVAL_NS, this::fetchAllShards);
-        fetchers.forEach(ShardFetcher::fetch);
+        fetchTimer = context.getServices().loop().scheduleTask(MAX_FETCH_INTERVAL_NS, this::fetchAllShards);
+        fetchers.forEach(ShardFetcher::sendFetch);
     }
 
     private void sendBarriers() {
         if (sentBarrier.epoch() == closedEpoch || fetchers.stream().anyMatch(fetcher -> fetcher.awaitedByBarrier)) {
             return;
         }
-        router.flush();
+        router.flushCounts();
         while (sentBarrier.epoch() < closedEpoch) {
             sentBarrier = new Barrier(
                     sentBarrier.epoch() + 1,
@@ -235,11 +235,11 @@ final class SourceTask {
 
         void fetchBacklog() {
             if (hasBacklog && pausedWatermark != jobWatermark) {
-                fetch();
+                sendFetch();
             }
         }
 
-        void fetch() {
+        void sendFetch() {
             if (fetching || checkBackpressure()) {
                 return;
             }
@@ -263,14 +263,14 @@ final class SourceTask {
             hasBacklog = false;
             for (LogResponse.InputPartition fetched : ((LogResponse.Input) response).partitions()) {
                 InputPartition partition = Objects.requireNonNull(partitionsByIndex.get(fetched.partition()));
-                partition.read(fetched, payload.readSlice(fetched.byteCount()));
+                partition.readBatches(fetched, payload.readSlice(fetched.byteCount()));
                 hasBacklog |= partition.getLag() > 0;
             }
         }
 
         private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
             fetching = true;
-            log.submit(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
+            log.submitRequest(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
                 if (response instanceof LogResponse.Failure failure) {
                     context.failPermanently("the log no longer has input of topic="
                             + deployment.spec().source().topic() + " that the job needs: " + failure.detail());

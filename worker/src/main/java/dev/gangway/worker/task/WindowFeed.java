@@ -54,7 +54,7 @@ final class WindowFeed {
                 context.getDeployment().findStage(replica.getId().stageId());
         BatchSink logSink = context.getAppender().createSink(stage.changelogTopicId(), currentEpoch);
         changelogBatches = (partition, batch, offset, length) -> {
-            logSink.write(partition, batch, offset, length);
+            logSink.writeBatch(partition, batch, offset, length);
             queue.add(Arrays.copyOfRange(batch, offset, offset + length));
             queuedBytes += length;
             context.getMemory().addBytes(length);
@@ -72,13 +72,13 @@ final class WindowFeed {
         return replica;
     }
 
-    void accept(byte[] record, int offset, int length) {
-        input.accept(record, offset, length);
+    void acceptRecord(byte[] record, int offset, int length) {
+        input.acceptRecord(record, offset, length);
     }
 
     /** Appends the records below {@code watermark} to the changelog. */
     void appendInput(long watermark) {
-        input.advance(watermark, changelogBatches);
+        input.advanceWatermark(watermark, changelogBatches);
         inputWatermark = watermark;
     }
 
@@ -92,7 +92,7 @@ final class WindowFeed {
         applyBatches();
         long watermark = replica.getAppliedThrough();
         // The first batch of a restore may begin below the start position, so the state must not advance before it.
-        if (finishedWatermark < watermark && replica.getState().emit(watermark, maxWork, rows)) {
+        if (finishedWatermark < watermark && replica.getState().emitRows(watermark, maxWork, rows)) {
             finishedWatermark = watermark;
         }
     }

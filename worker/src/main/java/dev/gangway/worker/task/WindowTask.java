@@ -49,8 +49,8 @@ final class WindowTask {
         }
     }
 
-    void accept(int stageId, int keyGroup, byte[] record, int offset, int length) {
-        feedsByStageId[stageId][keyGroup].accept(record, offset, length);
+    void acceptRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+        feedsByStageId[stageId][keyGroup].acceptRecord(record, offset, length);
     }
 
     void addBarrier(Barrier barrier) {

@@ -22,7 +22,7 @@ class BatchLimitTest {
         BatchSink changelog = appender.createSink(topic.id(), () -> 1);
         byte[] batch = new byte[EpochAppender.MAX_BATCH_BYTES + 1];
 
-        assertThatThrownBy(() -> changelog.write(3, batch, 0, batch.length))
+        assertThatThrownBy(() -> changelog.writeBatch(3, batch, 0, batch.length))
                 .isInstanceOf(StateLimitException.class)
                 .hasMessageContainingAll("keyGroup=3", batch.length + " bytes", "max_parallelism");
         assertThat(appender.isWritable()).isTrue();

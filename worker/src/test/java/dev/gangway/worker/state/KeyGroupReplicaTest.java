@@ -53,7 +53,7 @@ class KeyGroupReplicaTest {
         for (long index = 0; index < 40_000; index++) {
             writer.appendEntry(index / 20, 0, key.setLong(index).getBytes(), 0, key.getLength());
             if (index % 200 == 199) {
-                writer.finish();
+                writer.finishBatch();
             }
         }
 

@@ -123,7 +123,7 @@ final class PipelinedShuffleTest {
                 .listen(LOG_ADDRESS, connection -> new Connection.Listener() {
                     @Override
                     public void onFrame(ByteBuf frame) {
-                        connection.send(answerRequest(LogRequest.CODEC.decode(frame)));
+                        connection.sendFrame(answerRequest(LogRequest.CODEC.decodeMessage(frame)));
                     }
 
                     @Override
@@ -134,7 +134,7 @@ final class PipelinedShuffleTest {
     private static ByteBuf answerRequest(LogRequest request) {
         ByteBufAllocator allocator = UnpooledByteBufAllocator.DEFAULT;
         if (!(request instanceof LogRequest.FetchInput fetch)) {
-            return LogResponse.CODEC.encode(
+            return LogResponse.CODEC.encodeMessage(
                     allocator, new LogResponse.Offsets(request.requestId(), new long[] {0}, new long[] {1}));
         }
         long timeMs = Simulator.START_TIME_MS;
@@ -144,12 +144,12 @@ final class PipelinedShuffleTest {
             RecordBatchWriter writer = new RecordBatchWriter();
             writer.start((partition, batch, offset, length) -> batches.writeBytes(batch, offset, length), 0, timeMs);
             writer.appendRow(null, value, 0, value.length);
-            writer.finish();
+            writer.finishBatch();
         }
         LogResponse.InputPartition partition =
                 new LogResponse.InputPartition(0, batches.readableBytes(), timeMs, 1, List.of());
         return LogResponse.CODEC
-                .encode(allocator, new LogResponse.Input(request.requestId(), List.of(partition)))
+                .encodeMessage(allocator, new LogResponse.Input(request.requestId(), List.of(partition)))
                 .writeBytes(batches);
     }
 }

@@ -22,7 +22,7 @@ public final class ConfigHandler {
     }
 
     public void handleDescribeConfigs(KafkaRequest<DescribeConfigsRequestData> request) {
-        request.respond(new DescribeConfigsResponseData()
+        request.sendResponse(new DescribeConfigsResponseData()
                 .setResults(request.getBody().resources().stream()
                         .map(this::describeResource)
                         .toList()));
@@ -41,7 +41,7 @@ public final class ConfigHandler {
             return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
         }
         List<String> requestedNames = resource.configurationKeys();
-        TopicConfigs.describe(topic).forEach((name, value) -> {
+        TopicConfigs.describeConfigs(topic).forEach((name, value) -> {
             if (requestedNames == null || requestedNames.isEmpty() || requestedNames.contains(name)) {
                 boolean fixed = TopicConfigs.isFixed(name);
                 result.configs()

@@ -45,7 +45,7 @@ public final class MetadataHandler {
                 ? view.getTopics().stream().map(TopicInfo::name).toList()
                 : requested.stream().map(MetadataRequestTopic::name).distinct().toList();
         names.forEach(name -> response.topics().add(describeTopic(view, name)));
-        request.respond(response);
+        request.sendResponse(response);
     }
 
     private static MetadataResponseTopic describeTopic(ClusterView view, String name) {

@@ -48,7 +48,7 @@ public final class TopicAdminHandler {
 
     public void handleCreateTopics(KafkaRequest<CreateTopicsRequestData> request) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
-        Countdown countdown = new Countdown(() -> request.respond(response));
+        Countdown countdown = new Countdown(() -> request.sendResponse(response));
         boolean validateOnly = request.getBody().validateOnly();
         for (CreatableTopic topic : request.getBody().topics()) {
             CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
@@ -70,7 +70,7 @@ public final class TopicAdminHandler {
 
     public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
-        Countdown countdown = new Countdown(() -> request.respond(response));
+        Countdown countdown = new Countdown(() -> request.sendResponse(response));
         for (String name : request.getBody().topicNames()) {
             DeletableTopicResult result = new DeletableTopicResult().setName(name);
             response.responses().add(result);
@@ -98,7 +98,7 @@ public final class TopicAdminHandler {
                             .setErrorCode(Errors.INVALID_PARTITIONS.code())
                             .setErrorMessage("the partition count of a Gangway topic is fixed; create a new topic"));
         }
-        request.respond(response);
+        request.sendResponse(response);
     }
 
     /** Reports success only once {@code isVisible}, so that the client's next Metadata request shows the change. */
@@ -123,7 +123,7 @@ public final class TopicAdminHandler {
         if (remainingPolls == 0 || condition.getAsBoolean()) {
             action.run();
         } else {
-            loop.schedule(VISIBILITY_POLL_INTERVAL_NS, () -> waitUntil(condition, remainingPolls - 1, action));
+            loop.scheduleTask(VISIBILITY_POLL_INTERVAL_NS, () -> waitUntil(condition, remainingPolls - 1, action));
         }
     }
 
@@ -153,7 +153,7 @@ public final class TopicAdminHandler {
         if (partitionCount < 1) {
             throw Errors.INVALID_PARTITIONS.exception("numPartitions=" + partitionCount + " must be positive");
         }
-        TopicConfigs configs = TopicConfigs.parse(topic.configs());
+        TopicConfigs configs = TopicConfigs.parseConfigs(topic.configs());
         return requestId -> new NodeMessage.CreateTopic(
                 requestId, topic.name(), partitionCount, configs.retentionMs(), configs.retentionBytes(), validateOnly);
     }

@@ -18,7 +18,7 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
     private static final Map<String, String> FIXED_VALUES = createFixedValues();
 
     /** Throws an {@link ApiException} for an entry that Gangway cannot honor, instead of ignoring it. */
-    static TopicConfigs parse(Iterable<CreatableTopicConfig> entries) {
+    static TopicConfigs parseConfigs(Iterable<CreatableTopicConfig> entries) {
         long retentionMs = -1;
         long retentionBytes = -1;
         for (CreatableTopicConfig entry : entries) {
@@ -35,7 +35,7 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
         return new TopicConfigs(retentionMs, retentionBytes);
     }
 
-    static Map<String, String> describe(TopicInfo topic) {
+    static Map<String, String> describeConfigs(TopicInfo topic) {
         long retentionMs = topic.retentionMs() >= UNLIMITED_RETENTION_MS ? -1 : topic.retentionMs();
         Map<String, String> values = new LinkedHashMap<>(FIXED_VALUES);
         values.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(retentionMs));

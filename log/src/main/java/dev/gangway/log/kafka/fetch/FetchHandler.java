@@ -44,7 +44,7 @@ public final class FetchHandler {
             return;
         }
         if (changedShardIds.isEmpty()) {
-            loop.execute(this::wakeFetches);
+            loop.executeTask(this::wakeFetches);
         }
         changedShardIds.add(shardId);
     }

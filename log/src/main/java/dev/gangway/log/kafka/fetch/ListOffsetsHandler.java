@@ -30,7 +30,7 @@ public final class ListOffsetsHandler {
 
     public void handleListOffsets(KafkaRequest<ListOffsetsRequestData> request) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
-        Countdown countdown = new Countdown(() -> request.respond(response));
+        Countdown countdown = new Countdown(() -> request.sendResponse(response));
         for (ListOffsetsTopic requestedTopic : request.getBody().topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());
             response.topics().add(topicResponse);

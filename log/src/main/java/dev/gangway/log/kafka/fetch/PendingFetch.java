@@ -92,7 +92,7 @@ final class PendingFetch {
         answerDue |= waitNs <= 0;
         startRound();
         if (state != State.ANSWERED) {
-            timer = loop.schedule(waitNs, this::stopWaiting);
+            timer = loop.scheduleTask(waitNs, this::stopWaiting);
             request.setInterruptHandler(this::stopWaiting);
         }
     }
@@ -173,7 +173,7 @@ final class PendingFetch {
             FetchPartition requested = partition.requested;
             int maxBytes = Math.min(Math.min(requested.partitionMaxBytes(), bytesPerRead), maxResponseBytes);
             runningReadCount++;
-            service.read(
+            service.readPartition(
                     partition.topicId,
                     requested.partition(),
                     requested.fetchOffset(),
@@ -219,7 +219,7 @@ final class PendingFetch {
                 timer.cancel();
             }
             answerListener.accept(this);
-            request.respond(response, referencedBytes);
+            request.sendResponse(response, referencedBytes);
         } else if (changedWhileReading) {
             startRound();
         } else {

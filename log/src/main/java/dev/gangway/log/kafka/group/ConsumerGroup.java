@@ -46,7 +46,7 @@ final class ConsumerGroup {
 
     /** Makes a membership durable. */
     interface MembershipStore {
-        void store(GroupMembership membership, Runnable onStored);
+        void storeMembership(GroupMembership membership, Runnable onStored);
     }
 
     private final EventLoop loop;
@@ -114,10 +114,10 @@ final class ConsumerGroup {
             callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
             return;
         }
-        loop.execute(member.answerSync(Errors.REBALANCE_IN_PROGRESS, loop.getNanoTime()));
+        loop.executeTask(member.answerSync(Errors.REBALANCE_IN_PROGRESS, loop.getNanoTime()));
         member.awaitAssignment(callback);
         if (state == GroupState.STABLE) {
-            loop.execute(member.answerSync(Errors.NONE, loop.getNanoTime()));
+            loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime()));
         } else if (member.getId().equals(getLeaderId())) {
             storeAssignments(request.assignments());
         }
@@ -249,7 +249,8 @@ final class ConsumerGroup {
         if (state != GroupState.PREPARING_REBALANCE) {
             earliestJoinEndNs = nowNs + (state == GroupState.EMPTY ? INITIAL_JOIN_DELAY_NS : 0);
             setState(GroupState.PREPARING_REBALANCE);
-            members.values().forEach(member -> loop.execute(member.answerSync(Errors.REBALANCE_IN_PROGRESS, nowNs)));
+            members.values()
+                    .forEach(member -> loop.executeTask(member.answerSync(Errors.REBALANCE_IN_PROGRESS, nowNs)));
         }
         tryCompleteJoin();
     }
@@ -264,7 +265,7 @@ final class ConsumerGroup {
         generation = generation == Integer.MAX_VALUE ? 1 : generation + 1;
         if (members.isEmpty()) {
             setState(GroupState.EMPTY);
-            store.store(getMembership(), () -> {});
+            store.storeMembership(getMembership(), () -> {});
             return;
         }
         setState(GroupState.COMPLETING_REBALANCE);
@@ -277,7 +278,7 @@ final class ConsumerGroup {
                     .setProtocolName(protocolName)
                     .setLeader(leader.getId())
                     .setMembers(member.equals(leader) ? listSubscriptions() : List.of());
-            loop.execute(member.answerJoin(response, nowNs));
+            loop.executeTask(member.answerJoin(response, nowNs));
         }
     }
 
@@ -297,17 +298,18 @@ final class ConsumerGroup {
             }
         }
         int storedGeneration = generation;
-        store.store(getMembership(), () -> {
+        store.storeMembership(getMembership(), () -> {
             if (state == GroupState.COMPLETING_REBALANCE && generation == storedGeneration) {
                 setState(GroupState.STABLE);
-                members.values().forEach(member -> loop.execute(member.answerSync(Errors.NONE, loop.getNanoTime())));
+                members.values()
+                        .forEach(member -> loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime())));
             }
         });
     }
 
     private void failRequests(ConsumerGroupMember member, Errors error) {
-        loop.execute(member.answerJoin(createJoinError(error), loop.getNanoTime()));
-        loop.execute(member.answerSync(error, loop.getNanoTime()));
+        loop.executeTask(member.answerJoin(createJoinError(error), loop.getNanoTime()));
+        loop.executeTask(member.answerSync(error, loop.getNanoTime()));
     }
 
     private boolean isRebalanceOverdue(long nowNs) {

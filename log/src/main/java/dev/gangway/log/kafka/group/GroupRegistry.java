@@ -137,7 +137,7 @@ public final class GroupRegistry {
             return;
         }
         tickScheduled = true;
-        loop.schedule(TICK_INTERVAL_NS, () -> {
+        loop.scheduleTask(TICK_INTERVAL_NS, () -> {
             tickScheduled = false;
             dropGroupsOfOlderView();
             List.copyOf(groups.values()).forEach(ConsumerGroup::checkTimeouts);

@@ -53,12 +53,12 @@ public final class MembershipHandler {
                     .setHost(node.kafkaAddress().host())
                     .setPort(node.kafkaAddress().port());
         }
-        request.respond(response);
+        request.sendResponse(response);
     }
 
     public void handleJoinGroup(KafkaRequest<JoinGroupRequestData> request) {
         JoinGroupRequestData body = request.getBody();
-        Consumer<Errors> respond = error -> request.respond(ConsumerGroup.createJoinError(error));
+        Consumer<Errors> respond = error -> request.sendResponse(ConsumerGroup.createJoinError(error));
         boolean reserveId = JoinGroupRequest.requiresKnownMemberId(request.getVersion());
         if (body.sessionTimeoutMs() < MIN_SESSION_TIMEOUT_MS || body.sessionTimeoutMs() > MAX_SESSION_TIMEOUT_MS) {
             respond.accept(Errors.INVALID_SESSION_TIMEOUT);
@@ -68,7 +68,7 @@ public final class MembershipHandler {
             groups.findGroup(
                     request,
                     body.groupId(),
-                    group -> group.handleJoin(body, request.getClientId(), reserveId, request::respond),
+                    group -> group.handleJoin(body, request.getClientId(), reserveId, request::sendResponse),
                     respond);
         }
     }
@@ -77,13 +77,14 @@ public final class MembershipHandler {
         groups.findGroup(
                 request,
                 request.getBody().groupId(),
-                group -> group.handleSync(request.getBody(), request::respond),
-                error -> request.respond(new SyncGroupResponseData().setErrorCode(error.code())));
+                group -> group.handleSync(request.getBody(), request::sendResponse),
+                error -> request.sendResponse(new SyncGroupResponseData().setErrorCode(error.code())));
     }
 
     public void handleHeartbeat(KafkaRequest<HeartbeatRequestData> request) {
         HeartbeatRequestData body = request.getBody();
-        Consumer<Errors> respond = error -> request.respond(new HeartbeatResponseData().setErrorCode(error.code()));
+        Consumer<Errors> respond =
+                error -> request.sendResponse(new HeartbeatResponseData().setErrorCode(error.code()));
         groups.findGroup(
                 request,
                 body.groupId(),
@@ -93,13 +94,14 @@ public final class MembershipHandler {
 
     public void handleLeaveGroup(KafkaRequest<LeaveGroupRequestData> request) {
         LeaveGroupRequestData body = request.getBody();
-        Consumer<Errors> respond = error -> request.respond(new LeaveGroupResponseData().setErrorCode(error.code()));
+        Consumer<Errors> respond =
+                error -> request.sendResponse(new LeaveGroupResponseData().setErrorCode(error.code()));
         groups.findGroup(request, body.groupId(), group -> respond.accept(group.handleLeave(body.memberId())), respond);
     }
 
     public void handleDescribeGroups(KafkaRequest<DescribeGroupsRequestData> request) {
         DescribeGroupsResponseData response = new DescribeGroupsResponseData();
-        Countdown countdown = new Countdown(() -> request.respond(response));
+        Countdown countdown = new Countdown(() -> request.sendResponse(response));
         for (String groupId : request.getBody().groups().stream().distinct().toList()) {
             DescribedGroup result = new DescribedGroup().setGroupId(groupId);
             response.groups().add(result);

@@ -57,12 +57,12 @@ public final class OffsetHandler {
         String groupId = request.getBody().groupId();
         Errors error = GroupRegistry.checkPermission(request, groupId);
         if (error != Errors.NONE) {
-            request.respond(describeOffsets(request.getBody(), List.of(), error));
+            request.sendResponse(describeOffsets(request.getBody(), List.of(), error));
             return;
         }
         service.requestCoordinator(
                 requestId -> new NodeMessage.FetchOffsets(requestId, groupId),
-                reply -> request.respond(describeOffsets(
+                reply -> request.sendResponse(describeOffsets(
                         request.getBody(),
                         reply.offsets(),
                         reply.status() == Reply.Status.OK ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE)));
@@ -96,14 +96,14 @@ public final class OffsetHandler {
             }
         }
         if (offsets.isEmpty()) {
-            request.respond(response);
+            request.sendResponse(response);
             return;
         }
         String groupId = request.getBody().groupId();
         service.requestCoordinator(requestId -> new NodeMessage.CommitOffsets(requestId, groupId, offsets), reply -> {
             acceptedResults.forEach(result ->
                     result.setErrorCode(convertCommitStatus(reply.status()).code()));
-            request.respond(response);
+            request.sendResponse(response);
         });
     }
 

@@ -28,7 +28,7 @@ public final class BatchValidator {
     }
 
     /** Throws the {@link ApiException} that the producer should receive. {@code batch} starts at index 0. */
-    void validate(ByteBuf batch) {
+    void validateBatch(ByteBuf batch) {
         validateEnvelope(batch);
         validateHeaderFields(batch);
         int compressionId = batch.getShort(RecordBatches.ATTRIBUTES_OFFSET) & RecordBatches.COMPRESSION_MASK;

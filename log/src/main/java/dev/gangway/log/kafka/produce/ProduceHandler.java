@@ -53,7 +53,7 @@ public final class ProduceHandler {
         } else {
             response.setProducerId(random.nextLong(Long.MAX_VALUE));
         }
-        request.respond(response);
+        request.sendResponse(response);
     }
 
     public void handleProduce(KafkaRequest<ProduceRequestData> request) {
@@ -82,7 +82,7 @@ public final class ProduceHandler {
                 }
             }
             if (info != null) {
-                service.produce(request.getConnectionId(), info.id(), batches);
+                service.appendBatches(request.getConnectionId(), info.id(), batches);
             }
         }
         countdown.completePart();
@@ -93,7 +93,7 @@ public final class ProduceHandler {
             throw Errors.INVALID_RECORD.exception("records is null");
         }
         ByteBuf batch = request.sliceRecords(partition.records());
-        validator.validate(batch);
+        validator.validateBatch(batch);
         return batch;
     }
 
@@ -131,7 +131,7 @@ public final class ProduceHandler {
         if (!request.expectsResponse() && hasError(response)) {
             request.closeConnection();
         }
-        request.respond(response);
+        request.sendResponse(response);
     }
 
     private static boolean hasError(ProduceResponseData response) {

@@ -17,12 +17,12 @@ public final class ApiTable {
     private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
 
     public ApiTable() {
-        add(ApiKeys.API_VERSIONS, MAX_API_VERSIONS_VERSION, this::handleApiVersions);
+        addHandler(ApiKeys.API_VERSIONS, MAX_API_VERSIONS_VERSION, this::handleApiVersions);
     }
 
     /** {@code T} must be the request class of {@code key}. */
     @SuppressWarnings("unchecked")
-    public <T extends ApiMessage> void add(ApiKeys key, int maxVersion, Consumer<KafkaRequest<T>> handler) {
+    public <T extends ApiMessage> void addHandler(ApiKeys key, int maxVersion, Consumer<KafkaRequest<T>> handler) {
         apis.put(key, new Api(maxVersion, request -> handler.accept((KafkaRequest<T>) request)));
     }
 
@@ -31,7 +31,7 @@ public final class ApiTable {
         return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
     }
 
-    void dispatch(ApiKeys key, KafkaRequest<?> request) {
+    void dispatchRequest(ApiKeys key, KafkaRequest<?> request) {
         Api api = apis.get(key);
         if (api == null) {
             throw new IllegalArgumentException("api=" + key + " has no handler");
@@ -49,7 +49,7 @@ public final class ApiTable {
     }
 
     private void handleApiVersions(KafkaRequest<ApiVersionsRequestData> request) {
-        request.respond(describeVersions(Errors.NONE));
+        request.sendResponse(describeVersions(Errors.NONE));
     }
 
     private record Api(int maxVersion, Consumer<KafkaRequest<?>> handler) {}

@@ -69,7 +69,7 @@ final class KafkaConnection implements Connection.Listener {
         this.closeListener = closeListener;
         requestAccount = requests.openAccount(() -> {
             LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
-            environment.loop().execute(this::abort);
+            environment.loop().executeTask(this::abortConnection);
         });
     }
 
@@ -95,7 +95,7 @@ final class KafkaConnection implements Connection.Listener {
     }
 
     /** Closes the connection and drops the waiting requests. */
-    void abort() {
+    void abortConnection() {
         connection.close();
         closed = true;
         while (!waitingFrames.isEmpty()) {
@@ -150,7 +150,7 @@ final class KafkaConnection implements Connection.Listener {
             runningBytes -= request.getSizeInBytes();
             ByteBuf response = request.getEncodedResponse();
             if (response != null) {
-                connection.send(response);
+                connection.sendFrame(response);
             }
         }
     }
@@ -174,7 +174,7 @@ final class KafkaConnection implements Connection.Listener {
     private void schedulePoll() {
         if (!pollScheduled) {
             pollScheduled = true;
-            environment.loop().schedule(UNSENT_POLL_INTERVAL_NS, () -> {
+            environment.loop().scheduleTask(UNSENT_POLL_INTERVAL_NS, () -> {
                 pollScheduled = false;
                 processRequests();
             });
@@ -188,7 +188,7 @@ final class KafkaConnection implements Connection.Listener {
             }
         } catch (MalformedFrameException e) {
             LOG.warn("Closing the connection of a Kafka client: {}", e.getMessage());
-            abort();
+            abortConnection();
         } finally {
             frame.release();
         }
@@ -203,7 +203,8 @@ final class KafkaConnection implements Connection.Listener {
             }
             // Version 0 of the response tells a newer client which version to retry with.
             ApiMessage response = apis.describeVersions(Errors.UNSUPPORTED_VERSION);
-            connection.send(ResponseWriter.encode(getAllocator(), reader.peekCorrelationId(), response, (short) 0, 0));
+            connection.sendFrame(
+                    ResponseWriter.encodeResponse(getAllocator(), reader.peekCorrelationId(), response, (short) 0, 0));
             return;
         }
         RequestHeaderData header = reader.readMessage(new RequestHeaderData(), key.requestHeaderVersion(version));
@@ -212,15 +213,15 @@ final class KafkaConnection implements Connection.Listener {
         produced |= key == ApiKeys.PRODUCE;
         runningRequests.add(request);
         runningBytes += request.getSizeInBytes();
-        apis.dispatch(key, request);
+        apis.dispatchRequest(key, request);
         if (!waitingFrames.isEmpty() && !isApi(waitingFrames.element(), ApiKeys.FETCH)) {
-            request.interrupt();
+            request.interruptWait();
         }
     }
 
     private void interruptRunningRequest() {
         if (!runningRequests.isEmpty()) {
-            runningRequests.element().interrupt();
+            runningRequests.element().interruptWait();
         }
     }
 

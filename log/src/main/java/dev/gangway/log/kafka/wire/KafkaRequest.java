@@ -63,19 +63,19 @@ public final class KafkaRequest<T extends ApiMessage> {
         return !(body instanceof ProduceRequestData produce && produce.acks() == 0);
     }
 
-    public void respond(ApiMessage response) {
-        respond(response, 0);
+    public void sendResponse(ApiMessage response) {
+        sendResponse(response, 0);
     }
 
     /** {@code referencedBytes} is the sum of {@link BufferRecords#getReferencedBytes} over the response. */
-    public void respond(ApiMessage response, int referencedBytes) {
+    public void sendResponse(ApiMessage response, int referencedBytes) {
         if (finished) {
             throw new IllegalStateException("api=" + getApiKey() + " was answered twice");
         }
         finished = true;
         interruptHandler = null;
         if (expectsResponse()) {
-            encodedResponse = ResponseWriter.encode(
+            encodedResponse = ResponseWriter.encodeResponse(
                     connection.getAllocator(), header.correlationId(), response, getVersion(), referencedBytes);
         }
         connection.processRequests();
@@ -83,7 +83,7 @@ public final class KafkaRequest<T extends ApiMessage> {
 
     /** The only way to report an error to a client that expects no response. */
     public void closeConnection() {
-        connection.abort();
+        connection.abortConnection();
     }
 
     ApiKeys getApiKey() {
@@ -103,7 +103,7 @@ public final class KafkaRequest<T extends ApiMessage> {
         return encodedResponse;
     }
 
-    void interrupt() {
+    void interruptWait() {
         Runnable handler = interruptHandler;
         interruptHandler = null;
         if (handler != null) {

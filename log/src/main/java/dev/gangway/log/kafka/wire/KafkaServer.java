@@ -30,11 +30,11 @@ public final class KafkaServer {
         this.responses = responses;
     }
 
-    public void listen(Address address) {
-        environment.network().listenForClients(address, this::accept);
+    public void startListener(Address address) {
+        environment.network().listenForClients(address, this::acceptConnection);
     }
 
-    private Connection.Listener accept(Connection connection) {
+    private Connection.Listener acceptConnection(Connection connection) {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
         KafkaConnection client = new KafkaConnection(
@@ -47,13 +47,13 @@ public final class KafkaServer {
         connectionCount++;
         if (service.getTopology() == null) {
             // This node could only answer that no topic exists. The client tries another node instead.
-            client.abort();
+            client.abortConnection();
         } else if (connectionCount > MAX_CONNECTIONS) {
             LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
-            client.abort();
+            client.abortConnection();
         } else if (Arrays.stream(Role.values()).noneMatch(connection::hasRole)) {
             LOG.warn("Refusing a Kafka client whose certificate grants no role");
-            client.abort();
+            client.abortConnection();
         }
         return client;
     }

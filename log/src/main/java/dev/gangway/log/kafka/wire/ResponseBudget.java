@@ -83,7 +83,7 @@ public final class ResponseBudget {
     private void schedulePoll() {
         if (!waitingReads.isEmpty() && !pollScheduled) {
             pollScheduled = true;
-            loop.schedule(POLL_INTERVAL_NS, () -> {
+            loop.scheduleTask(POLL_INTERVAL_NS, () -> {
                 startReads();
                 closeStalledConnections();
                 pollScheduled = false;
@@ -100,7 +100,7 @@ public final class ResponseBudget {
                 .toList();
         if (!waitingReads.isEmpty() && !stalled.isEmpty()) {
             LOG.warn("Closing connectionCount={} Kafka clients that do not read their responses", stalled.size());
-            stalled.forEach(KafkaConnection::abort);
+            stalled.forEach(KafkaConnection::abortConnection);
         }
     }
 }

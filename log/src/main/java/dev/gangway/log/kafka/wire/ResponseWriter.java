@@ -23,7 +23,7 @@ final class ResponseWriter extends ByteBufferAccessor {
         this.fields = fields;
     }
 
-    static ByteBuf encode(
+    static ByteBuf encodeResponse(
             ByteBufAllocator allocator, int correlationId, ApiMessage body, short version, int referencedBytes) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
         short headerVersion = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version);

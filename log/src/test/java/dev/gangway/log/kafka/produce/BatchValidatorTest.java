@@ -48,7 +48,7 @@ class BatchValidatorTest {
                 batch.setByte(random.nextInt(RecordBatches.ATTRIBUTES_OFFSET, batch.readableBytes()), random.nextInt());
             }
             batch.writerIndex(batch.writerIndex() - (random.nextInt(10) == 0 ? random.nextInt(10) : 0));
-            if (isAccepted(seal(batch))) {
+            if (isAccepted(sealBatch(batch))) {
                 acceptedCount++;
                 List<Long> offsets = new ArrayList<>();
                 MemoryRecords.readableRecords(batch.nioBuffer())
@@ -64,35 +64,35 @@ class BatchValidatorTest {
     void refusesAWrongChecksum() {
         ByteBuf batch = createBatch(CompressionType.NONE, new SimpleRecord(new byte[10]));
         batch.setByte(batch.writerIndex() - 2, 1);
-        assertThatThrownBy(() -> validator.validate(batch)).isInstanceOf(CorruptRecordException.class);
+        assertThatThrownBy(() -> validator.validateBatch(batch)).isInstanceOf(CorruptRecordException.class);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0x10, 0x20, RecordBatches.ALL_PARTITIONS_FLAG})
     void refusesFlagsThatAProducerMustNotSet(int flag) {
         ByteBuf batch = createBatch(CompressionType.NONE, new SimpleRecord(new byte[10]));
-        seal(batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, flag));
-        assertThatThrownBy(() -> validator.validate(batch)).isInstanceOf(InvalidRecordException.class);
+        sealBatch(batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, flag));
+        assertThatThrownBy(() -> validator.validateBatch(batch)).isInstanceOf(InvalidRecordException.class);
     }
 
     @ParameterizedTest
     @EnumSource(CompressionType.class)
     void refusesABatchAboveTheSizeLimits(CompressionType codec) {
         ByteBuf batch = createBatch(codec, new SimpleRecord(new byte[ProduceDecompressor.MAX_BATCH_BYTES]));
-        assertThatThrownBy(() -> validator.validate(batch)).isInstanceOf(RecordTooLargeException.class);
+        assertThatThrownBy(() -> validator.validateBatch(batch)).isInstanceOf(RecordTooLargeException.class);
     }
 
     @Test
     void refusesASnappyBlockThatDeclaresTwoGigabytes() {
         ByteBuf batch = createBatch(CompressionType.SNAPPY, new SimpleRecord(new byte[10]));
         batch.writerIndex(RecordBatches.HEADER_BYTES).writeInt(0xf0ffffff).writeByte(0x07);
-        assertThatThrownBy(() -> validator.validate(seal(batch))).isInstanceOf(RecordTooLargeException.class);
+        assertThatThrownBy(() -> validator.validateBatch(sealBatch(batch))).isInstanceOf(RecordTooLargeException.class);
     }
 
     @Test
     void limitsTheDecompressionOfOneRequest() {
         ByteBuf batch = createBatch(CompressionType.ZSTD, new SimpleRecord(new byte[7 << 20]));
-        assertThatThrownBy(() -> IntStream.range(0, 10).forEach(index -> validator.validate(batch)))
+        assertThatThrownBy(() -> IntStream.range(0, 10).forEach(index -> validator.validateBatch(batch)))
                 .isInstanceOf(RetriableException.class);
         assertThat(isAccepted(batch)).isTrue();
     }
@@ -100,7 +100,7 @@ class BatchValidatorTest {
     private boolean isAccepted(ByteBuf batch) {
         validator.beginRequest();
         try {
-            validator.validate(batch);
+            validator.validateBatch(batch);
             return true;
         } catch (ApiException e) {
             return false;
@@ -113,7 +113,7 @@ class BatchValidatorTest {
                         .buffer());
     }
 
-    private static ByteBuf seal(ByteBuf batch) {
+    private static ByteBuf sealBatch(ByteBuf batch) {
         batch.setInt(RecordBatches.LENGTH_OFFSET, batch.readableBytes() - RecordBatches.LENGTH_PREFIX_BYTES);
         return batch.setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(batch, 0));
     }

@@ -8,21 +8,21 @@ import java.util.BitSet;
  * A Bloom filter, with one hash function, of the producers that {@link ProducerTable} has evicted. It has no false
  * negatives. A false positive gets the treatment that Kafka gives to every unknown producer.
  */
-final class ForgottenProducers {
+final class EvictedProducers {
     /** The filter has at most 32 KiB, and 4% false positives after 10,000 producers. */
     private static final int HASH_BITS = 18;
 
     private final BitSet bits;
 
-    ForgottenProducers() {
+    EvictedProducers() {
         this(new BitSet());
     }
 
-    private ForgottenProducers(BitSet bits) {
+    private EvictedProducers(BitSet bits) {
         this.bits = bits;
     }
 
-    void add(long producerId) {
+    void addProducer(long producerId) {
         bits.set(computeBitIndex(producerId));
     }
 
@@ -34,11 +34,11 @@ final class ForgottenProducers {
         return (int) ((producerId * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
     }
 
-    static ForgottenProducers read(ByteBuf input) {
-        return new ForgottenProducers(BitSet.valueOf(Buffers.readLongs(input)));
+    static EvictedProducers readFrom(ByteBuf input) {
+        return new EvictedProducers(BitSet.valueOf(Buffers.readLongs(input)));
     }
 
-    void write(ByteBuf output) {
+    void writeTo(ByteBuf output) {
         Buffers.writeLongs(output, bits.toLongArray());
     }
 }
