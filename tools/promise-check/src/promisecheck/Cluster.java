@@ -14,7 +14,12 @@ import java.util.concurrent.TimeUnit;
 
 /** A local cluster, controlled only through {@code bin/gangway} and signals to its own pids. */
 final class Cluster implements AutoCloseable {
-    static final int WORKER_COUNT = 3;
+    /** {@code launcher} is the {@code bin/gangway} that starts the cluster first. */
+    record Shape(String launcher, int workerCount, String options) {
+        static final Shape SMALL = new Shape(LAUNCHER, 3, "--epoch-interval-ms 40 --worker-heap 1g --data-loops 1");
+    }
+
+    static final String LAUNCHER = System.getProperty("gangway.launcher");
 
     record Result(int exitCode, String stdout, String stderr, long durationMs) {
         JsonNode parseJson() {
@@ -24,12 +29,14 @@ final class Cluster implements AutoCloseable {
 
     final Path directory;
     private final List<String> startArguments;
+    private volatile String launcher;
 
-    Cluster(Path directory, int basePort, int slotsPerWorker) {
+    Cluster(Path directory, int basePort, Shape shape, int slotsPerWorker) {
         this.directory = directory;
+        launcher = shape.launcher();
         startArguments = List.of(("cluster start --workers %d --slots %d --log-nodes 3 --coordinators 3 --base-port %d"
-                        + " --epoch-interval-ms 40 --worker-heap 1g --log-heap 512m --data-loops 1")
-                .formatted(WORKER_COUNT, slotsPerWorker, basePort)
+                        + " --log-heap 512m %s")
+                .formatted(shape.workerCount(), slotsPerWorker, basePort, shape.options())
                 .split(" "));
     }
 
@@ -62,7 +69,7 @@ final class Cluster implements AutoCloseable {
     }
 
     Result runGangway(String... arguments) {
-        List<String> command = new ArrayList<>(List.of(System.getProperty("gangway.launcher")));
+        List<String> command = new ArrayList<>(List.of(launcher));
         command.addAll(List.of(arguments));
         return runProcess(command);
     }
@@ -80,6 +87,12 @@ final class Cluster implements AutoCloseable {
             throw new IllegalStateException(List.of(arguments) + " failed: " + result);
         }
         return result;
+    }
+
+    /** Starts every node with this checkout's release, which may be an upgrade. */
+    void restartNodes() {
+        launcher = LAUNCHER;
+        startNodes();
     }
 
     void startNodes() {

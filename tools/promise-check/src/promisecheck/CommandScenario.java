@@ -19,7 +19,7 @@ final class CommandScenario implements Scenario {
     @Override
     public void runChecks(Path directory, int basePort, Random random, Report report) throws Exception {
         this.report = report;
-        try (Cluster startedCluster = new Cluster(directory, basePort, SLOTS_PER_WORKER)) {
+        try (Cluster startedCluster = new Cluster(directory, basePort, Cluster.Shape.SMALL, SLOTS_PER_WORKER)) {
             cluster = startedCluster;
             cluster.startNodes();
             checkUsageErrors();
@@ -161,7 +161,7 @@ final class CommandScenario implements Scenario {
         List<JsonNode> deadIds = deadNodes.stream().map(node -> node.get("id")).toList();
         report.checkPromise(
                 "cluster status lists every node, a null pid for the dead, and the active coordinator",
-                nodes.size() == 6 + Cluster.WORKER_COUNT
+                nodes.size() == 6 + Cluster.Shape.SMALL.workerCount()
                         && result.parseJson()
                                         .required("bootstrap_servers")
                                         .asText()

@@ -102,7 +102,7 @@ final class FaultInjector {
             }
         }
         if (fault.target() == Target.WHOLE_CLUSTER) {
-            cluster.startNodes();
+            cluster.restartNodes();
         } else {
             nodes.forEach(node -> cluster.requireSuccess(
                     "cluster", "start-node", node.required("id").asText()));

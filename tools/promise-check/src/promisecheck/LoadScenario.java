@@ -13,16 +13,21 @@ import promisecheck.FaultInjector.Fault;
 import promisecheck.RecordingConsumer.Row;
 
 /** Records the clients of one job while producers pause and nodes fail, and checks the record. */
-record LoadScenario(Workload workload, int producerPauseCount, List<Fault> faults) implements Scenario {
+record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCount, List<Fault> faults)
+        implements Scenario {
     private static final long WARM_UP_MS = 8_000;
     private static final long FAULT_GAP_MS = 3_000;
+
+    LoadScenario(Workload workload, int producerPauseCount, List<Fault> faults) {
+        this(Cluster.Shape.SMALL, workload, producerPauseCount, faults);
+    }
 
     @Override
     public void runChecks(Path directory, int basePort, Random random, Report report) throws Exception {
         Report.printLine("%s", workload);
         // Every slot is in use, so a lost worker shrinks the job.
-        int slotsPerWorker = (workload.getSlotCount() + Cluster.WORKER_COUNT - 1) / Cluster.WORKER_COUNT;
-        try (Cluster cluster = new Cluster(directory, basePort, slotsPerWorker)) {
+        int slotsPerWorker = (workload.getSlotCount() + shape.workerCount() - 1) / shape.workerCount();
+        try (Cluster cluster = new Cluster(directory, basePort, shape, slotsPerWorker)) {
             cluster.startNodes();
             cluster.requireSuccess(
                     "topic", "create", Workload.INPUT_TOPIC, "--partitions", "" + workload.partitionCount());

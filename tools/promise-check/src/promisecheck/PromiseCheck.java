@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.apache.commons.io.file.PathUtils;
 import promisecheck.FaultInjector.Action;
@@ -23,8 +24,12 @@ public final class PromiseCheck {
             "single-faults",
             "multiple-faults",
             "many-partitions",
+            "large-group",
             "sticky-1k",
             "sticky-100k");
+
+    /** These run only if named: one needs another release, and the other a whole host. */
+    private static final List<String> EXTRA_SCENARIO_NAMES = List.of("upgrade", "150-workers");
 
     private PromiseCheck() {}
 
@@ -38,10 +43,11 @@ public final class PromiseCheck {
                 seed = Long.parseLong(iterator.next());
             } else if (argument.equals("--base-port") && iterator.hasNext()) {
                 basePort = Integer.parseInt(iterator.next());
-            } else if (SCENARIO_NAMES.contains(argument)) {
+            } else if (SCENARIO_NAMES.contains(argument) || EXTRA_SCENARIO_NAMES.contains(argument)) {
                 names.add(argument);
             } else {
-                System.err.println("usage: run [--seed N] [--base-port P] [SCENARIO...]; scenarios: " + SCENARIO_NAMES);
+                System.err.println("usage: run [--seed N] [--base-port P] [SCENARIO...]; scenarios: " + SCENARIO_NAMES
+                        + " and, only if named, " + EXTRA_SCENARIO_NAMES);
                 System.exit(2);
             }
         }
@@ -115,6 +121,39 @@ public final class PromiseCheck {
                         Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false)),
                         2,
                         logFailovers);
+            case "large-group" ->
+                new LoadScenario(
+                        new Cluster.Shape(Cluster.LAUNCHER, 7, "--worker-heap 1g --data-loops 3"),
+                        Workload.createRandom(random, 24, irregular).withParallelism(random.nextInt(21, 29)),
+                        1,
+                        createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS)
+                                .subList(0, 8));
+            case "150-workers" ->
+                new LoadScenario(
+                        new Cluster.Shape(Cluster.LAUNCHER, 150, "--worker-heap 384m --data-loops 1"),
+                        Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false))
+                                .withParallelism(150),
+                        1,
+                        List.of(
+                                new Fault(Target.WORKER, Action.KILL, 2_000),
+                                new Fault(Target.WORKER, Action.PAUSE, 6_000),
+                                new Fault(Target.ONE_OF_EACH, Action.EMPTY_DIRECTORY, 2_000),
+                                logFailovers.get(1),
+                                new Fault(Target.COORDINATOR_LEADER, Action.KILL, 2_000)));
+            case "upgrade" -> {
+                String previousLauncher = Objects.requireNonNull(
+                        System.getenv("PREVIOUS_GANGWAY"), "PREVIOUS_GANGWAY must name an earlier bin/gangway");
+                yield new LoadScenario(
+                        new Cluster.Shape(previousLauncher, 3, Cluster.Shape.SMALL.options()),
+                        Workload.createRandom(random, partitionCount, irregular),
+                        1,
+                        List.of(
+                                logFailovers.get(0),
+                                new Fault(Target.WHOLE_CLUSTER, Action.KILL, 1_000),
+                                new Fault(Target.ONE_OF_EACH, Action.EMPTY_DIRECTORY, 1_000),
+                                new Fault(Target.ONE_OF_EACH, Action.OLD_DIRECTORY, 1_000),
+                                new Fault(Target.WHOLE_CLUSTER, Action.KILL, 1_000)));
+            }
             case "sticky-1k", "sticky-100k" -> {
                 Traffic sticky = new Traffic(name.equals("sticky-1k") ? 1_000 : 100_000, 2, true, false, true);
                 yield new LoadScenario(Workload.createRandom(random, 12, sticky), 0, List.of());

@@ -58,6 +58,11 @@ record Workload(
                 traffic);
     }
 
+    Workload withParallelism(int newParallelism) {
+        return new Workload(
+                isJson, idType, partitionCount, newParallelism, outOfOrdernessMs, retentionMs, windows, traffic);
+    }
+
     boolean hasDeduplication() {
         return retentionMs > 0;
     }

@@ -205,7 +205,7 @@ public final class ShardFiles {
         long[] offsets = new long[positions.length];
         Arrays.setAll(offsets, index -> positions[index] - base);
         Consumer<ByteBuf> onData = data -> {
-            if (sizeByBase.containsKey(base)) {
+            if (sizeByBase.getOrDefault(base, 0L) > 0) {
                 callback.accept(data);
             } else {
                 // A later segment may have overwritten the file during the read.

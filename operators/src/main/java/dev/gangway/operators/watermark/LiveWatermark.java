@@ -34,10 +34,10 @@ final class LiveWatermark implements PartitionWatermark {
     private long waitUntilMs = Watermarks.MIN;
     private long holdingProducerId = NO_PRODUCER;
     /**
-     * State version 1 had no regular runs, and a replay must repeat every decision that a commit depends on. So they
-     * count only from this watermark on, above which that version has committed nothing.
+     * State version 1 had no regular runs, and restarted {@code failover_timeout} at every outage event. A replay must
+     * repeat every decision that a commit depends on, so its rules apply below the watermark that it had committed.
      */
-    private long regularRunsFromMs = Watermarks.MIN;
+    private long version1UntilMs = Watermarks.MIN;
 
     LiveWatermark(JobSpec.Source source) {
         this.source = source;
@@ -60,7 +60,7 @@ final class LiveWatermark implements PartitionWatermark {
         holdingProducerId = NO_PRODUCER;
         for (int index = 0; index < producers.size(); index++) {
             ProducerActivity producer = producers.get(index);
-            if (producer.getNewestTimeMs() < boundMs && producer.holdsWatermark(clockMs, lastOutageMs)) {
+            if (producer.getNewestTimeMs() < boundMs && producer.holdsWatermark(clockMs)) {
                 boundMs = producer.getNewestTimeMs();
                 holdingProducerId = producer.getProducerId();
             }
@@ -78,7 +78,7 @@ final class LiveWatermark implements PartitionWatermark {
         ProducerActivity sender = null;
         for (int index = producers.size() - 1; index >= 0; index--) {
             ProducerActivity producer = producers.get(index);
-            if (producer.isObsolete(clockMs, lastOutageMs)) {
+            if (producer.isObsolete(clockMs)) {
                 producers.remove(index);
             } else if (producer.getProducerId() == batch.producerId) {
                 sender = producer;
@@ -90,7 +90,7 @@ final class LiveWatermark implements PartitionWatermark {
         }
         boolean activeBefore = sender.hasBeenActive();
         sender.observeBatch(batch, lastOutageMs);
-        if (watermark < regularRunsFromMs) {
+        if (watermark < version1UntilMs) {
             sender.resetRegularRun();
         }
         if (!activeBefore && sender.hasBeenActive()) {
@@ -118,19 +118,23 @@ final class LiveWatermark implements PartitionWatermark {
             case OUTAGE -> observeOutage(event.sinceMs(), event.timeMs());
             case PRODUCER_CLOSED -> {
                 advanceClock(event.timeMs());
-                producers.removeIf(producer -> producer.getProducerId() == event.producerId()
-                        && !producer.observeClose(clockMs, lastOutageMs));
+                producers.removeIf(
+                        producer -> producer.getProducerId() == event.producerId() && !producer.observeClose(clockMs));
             }
         }
     }
 
     private void observeOutage(long sinceMs, long timeMs) {
         advanceClock(sinceMs);
+        boolean repeated = sinceMs - lastOutageMs <= OUTAGE_REPEAT_MS;
         for (ProducerActivity producer : producers) {
-            producer.observeOutage(clockMs, lastOutageMs);
+            producer.observeOutage(clockMs, repeated ? lastOutageMs : sinceMs, timeMs);
+            if (watermark < version1UntilMs) {
+                producer.restartFailoverTimeout(timeMs);
+            }
         }
         // The repeats of another shard's outage must not stop this partition for as long as they last.
-        if (sinceMs - lastOutageMs > OUTAGE_REPEAT_MS || timeMs - sinceMs > UNAVAILABLE_CLOCK_STEP_MS) {
+        if (!repeated || timeMs - sinceMs > UNAVAILABLE_CLOCK_STEP_MS) {
             waitUntilMs = timeMs + OUTAGE_WAIT_MS;
         }
         lastOutageMs = timeMs;
@@ -143,7 +147,7 @@ final class LiveWatermark implements PartitionWatermark {
         output.writeZigzag(clockMs);
         output.writeZigzag(lastOutageMs);
         output.writeZigzag(waitUntilMs);
-        output.writeZigzag(regularRunsFromMs);
+        output.writeZigzag(version1UntilMs);
         output.writeVarint(producers.size());
         for (ProducerActivity producer : producers) {
             producer.writeState(output, clockMs);
@@ -156,9 +160,13 @@ final class LiveWatermark implements PartitionWatermark {
         clockMs = input.readZigzag();
         lastOutageMs = input.readZigzag();
         waitUntilMs = input.readZigzag();
-        regularRunsFromMs = stateVersion == 1 ? committedWatermark : input.readZigzag();
+        version1UntilMs = stateVersion == 1 ? committedWatermark : input.readZigzag();
         for (long count = input.readVarint(); count > 0; count--) {
-            producers.add(new ProducerActivity(source, input, stateVersion, clockMs));
+            ProducerActivity producer = new ProducerActivity(source, input, stateVersion, clockMs);
+            if (stateVersion == 1) {
+                producer.restartFailoverTimeout(lastOutageMs);
+            }
+            producers.add(producer);
         }
     }
 }

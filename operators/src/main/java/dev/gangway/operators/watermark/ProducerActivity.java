@@ -43,8 +43,11 @@ final class ProducerActivity {
     private long lastAppendMs;
     private long newestTimeMs = Watermarks.MIN;
 
-    /** The append time of the last batch that raised {@code newestTimeMs}. */
-    private long lastProgressMs;
+    /**
+     * Where {@code failover_timeout} counts from: the append time of the last batch that raised {@code newestTimeMs},
+     * plus the duration of the outages since.
+     */
+    private long failoverTimeoutStartMs;
 
     /** The append time of the last batch after which the producer was active. */
     private long lastActiveMs = Watermarks.MIN;
@@ -63,7 +66,7 @@ final class ProducerActivity {
         producerId = firstBatch.producerId;
         anonymous = firstBatch.baseSequence < 0;
         lastAppendMs = firstBatch.appendTimeMs;
-        lastProgressMs = firstBatch.appendTimeMs;
+        failoverTimeoutStartMs = firstBatch.appendTimeMs;
         creditMs = firstBatch.baseSequence == 0 ? INITIAL_CREDIT_MS : 0;
     }
 
@@ -74,7 +77,7 @@ final class ProducerActivity {
         anonymous = input.readByte() != 0;
         lastAppendMs = clockMs - input.readZigzag();
         newestTimeMs = clockMs - input.readZigzag();
-        lastProgressMs = clockMs - input.readZigzag();
+        failoverTimeoutStartMs = clockMs - input.readZigzag();
         lastActiveMs = clockMs - input.readZigzag();
         closeTimeMs = clockMs - input.readZigzag();
         creditMs = input.readVarint();
@@ -88,7 +91,7 @@ final class ProducerActivity {
         output.writeByte(anonymous ? 1 : 0);
         output.writeZigzag(clockMs - lastAppendMs);
         output.writeZigzag(clockMs - newestTimeMs);
-        output.writeZigzag(clockMs - lastProgressMs);
+        output.writeZigzag(clockMs - failoverTimeoutStartMs);
         output.writeZigzag(clockMs - lastActiveMs);
         output.writeZigzag(clockMs - closeTimeMs);
         output.writeVarint(creditMs);
@@ -107,16 +110,13 @@ final class ProducerActivity {
     }
 
     /** Once false, it stays false for all later clock values, until the next batch or outage. */
-    boolean holdsWatermark(long clockMs, long lastOutageMs) {
-        return (creditMs >= ACTIVE_CREDIT_MS && isWithinTimeout(newestTimeMs, clockMs))
-                || isProtected(clockMs, lastOutageMs);
+    boolean holdsWatermark(long clockMs) {
+        return (creditMs >= ACTIVE_CREDIT_MS && isWithinTimeout(newestTimeMs, clockMs)) || isProtected(clockMs);
     }
 
     /** Whether the producer holds nothing and has been silent for so long that it must earn its credit again. */
-    boolean isObsolete(long clockMs, long lastOutageMs) {
-        return clockMs - lastAppendMs > LONG_GAP_MS
-                && !isWithinTimeout(lastActiveMs, clockMs)
-                && !isProtected(clockMs, lastOutageMs);
+    boolean isObsolete(long clockMs) {
+        return clockMs - lastAppendMs > LONG_GAP_MS && !isWithinTimeout(lastActiveMs, clockMs) && !isProtected(clockMs);
     }
 
     boolean hasBeenActive() {
@@ -139,22 +139,32 @@ final class ProducerActivity {
         outageProtected = true;
     }
 
-    /** {@code clockMs} and {@code lastOutageMs} are the values before the outage. */
-    void observeOutage(long clockMs, long lastOutageMs) {
-        outageProtected = isProtected(clockMs, lastOutageMs)
-                || (isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs));
+    /**
+     * {@code clockMs} is the clock before the outage event, which adds the time from {@code startMs} to {@code endMs} to
+     * the outages. That time suspends a running {@code failover_timeout}. If it restarted the timeout, regular leader
+     * changes would let a producer that never returns hold the watermark for ever.
+     */
+    void observeOutage(long clockMs, long startMs, long endMs) {
+        boolean recentlyActive = isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs);
+        boolean timeoutRunning = !recentlyActive && isProtected(clockMs);
+        outageProtected = recentlyActive || timeoutRunning;
+        failoverTimeoutStartMs = timeoutRunning ? Math.min(endMs, failoverTimeoutStartMs + endMs - startMs) : endMs;
+    }
+
+    void restartFailoverTimeout(long timeMs) {
+        failoverTimeoutStartMs = Math.max(failoverTimeoutStartMs, timeMs);
     }
 
     /** Returns whether the producer is protected, and so may still return. Otherwise the caller evicts it. */
-    boolean observeClose(long clockMs, long lastOutageMs) {
-        boolean mayReturn = isProtected(clockMs, lastOutageMs);
+    boolean observeClose(long clockMs) {
+        boolean mayReturn = isProtected(clockMs);
         closeTimeMs = clockMs;
         return mayReturn;
     }
 
     void observeBatch(BatchSummary batch, long lastOutageMs) {
         long appendTimeMs = batch.appendTimeMs;
-        outageProtected = isProtected(appendTimeMs, lastOutageMs);
+        outageProtected = isProtected(appendTimeMs);
         closeTimeMs = Watermarks.MIN;
         long gapMs = appendTimeMs - lastAppendMs;
         long delayMs = appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
@@ -163,7 +173,7 @@ final class ProducerActivity {
         lastAppendMs = appendTimeMs;
         if (batch.newestTimeMs > newestTimeMs) {
             newestTimeMs = batch.newestTimeMs;
-            lastProgressMs = appendTimeMs;
+            failoverTimeoutStartMs = appendTimeMs;
         }
         if (creditMs >= ACTIVE_CREDIT_MS) {
             lastActiveMs = appendTimeMs;
@@ -220,9 +230,9 @@ final class ProducerActivity {
                 || (regularRunMs == ACTIVE_CREDIT_MS && (gapMs <= REGULAR_GAP_MS + delayMs || clockAhead));
     }
 
-    private boolean isProtected(long clockMs, long lastOutageMs) {
+    private boolean isProtected(long clockMs) {
         return outageProtected
-                && clockMs - Math.max(lastProgressMs, lastOutageMs) <= source.failoverTimeoutMs()
+                && clockMs - failoverTimeoutStartMs <= source.failoverTimeoutMs()
                 && (closeTimeMs == Watermarks.MIN || isWithinTimeout(closeTimeMs, clockMs));
     }
 

@@ -315,6 +315,36 @@ class LiveWatermarkTest {
     }
 
     @Test
+    void laterOutagesSuspendFailoverTimeoutWithoutRestartingIt() {
+        produceSteadily(1000, 10, true);
+        reportOutage(1000);
+        advanceTime(18_000);
+        reportOutage(10);
+        advanceTime(18_000);
+        reportOutage(60_000);
+        advanceTime(9_000);
+        assertHeld();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void repeatedOutageEventsSuspendFailoverTimeout() {
+        produceSteadily(1000, 10, true);
+        reportOutage(1000);
+        advanceTime(20_000);
+        reportOutage(1);
+        for (int index = 0; index < 600; index++) {
+            advanceTime(99);
+            reportOutage(1);
+        }
+        advanceTime(25_000);
+        assertHeld();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
     void outageDoesNotProtectProducerThatHadTimedOut() {
         produceSteadily(1000, 10, true);
         advanceTime(2001);
