@@ -16,6 +16,7 @@ import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.kafka.KafkaEndpoint;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.memory.HeapPrefaulter;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.worker.Worker;
@@ -126,6 +127,7 @@ public final class NodeAssembly {
                 .mapToObj(index -> runtime.createEnvironment("data-" + index, 0))
                 .toList();
         new Worker(workerConfig, runtime.createEnvironment("control", 0), dataLoops).start();
+        HeapPrefaulter.startThread();
     }
 
     private long computeMemoryLimitBytes() {
