@@ -40,6 +40,15 @@ class RunCommandTest {
     }
 
     @Test
+    void warnsAboutAFileWithoutDataRows() throws IOException {
+        for (String input : List.of("", Files.readAllLines(EXAMPLE_CSV).get(0))) {
+            CommandResult result = runJob(EXAMPLE_JOB, input);
+            assertThat(result.stdout()).isEmpty();
+            assertThat(result.stderr()).contains("the file has no data rows");
+        }
+    }
+
+    @Test
     void countsTheExample() {
         CommandResult result = runJob(EXAMPLE_JOB, EXAMPLE_CSV);
 

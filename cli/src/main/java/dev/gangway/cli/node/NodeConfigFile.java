@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
 
 /** Reads and writes a {@link NodeConfig} as YAML. */
 public final class NodeConfigFile {
@@ -63,6 +65,15 @@ public final class NodeConfigFile {
     private static String describeError(JsonProcessingException error) {
         if (error instanceof UnrecognizedPropertyException unknown) {
             return "unknown field " + unknown.getPropertyName();
+        }
+        for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+            if (cause instanceof MarkedYAMLException syntax) {
+                return "line " + (syntax.getProblemMark().getLine() + 1) + ": invalid YAML: " + syntax.getProblem();
+            }
+        }
+        if (error instanceof MismatchedInputException mismatch
+                && mismatch.getPath().isEmpty()) {
+            return "the file has no fields; expected `field: value` on each line, with an ASCII space after the colon";
         }
         String line =
                 error.getLocation() == null ? "" : "line " + error.getLocation().getLineNr() + ": ";

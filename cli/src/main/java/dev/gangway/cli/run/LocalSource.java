@@ -112,6 +112,9 @@ final class LocalSource implements RowSink, EventSink {
 
     List<String> listWarnings() {
         List<String> warnings = new ArrayList<>();
+        if (exceptionCount + eventCount == 0) {
+            warnings.add("the file has no data rows");
+        }
         if (exceptionCount > 0) {
             warnings.add(firstException + " (" + exceptionCount + " of " + (exceptionCount + eventCount)
                     + " rows were not counted; see the rows of " + job.exceptionsTopic() + ")");

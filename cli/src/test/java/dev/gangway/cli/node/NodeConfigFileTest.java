@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigFileTest {
     private static final String WORKER_CONFIG = """
@@ -59,6 +60,21 @@ class NodeConfigFileTest {
         assertThatThrownBy(() -> NodeConfigFile.readConfig(file))
                 .isInstanceOf(CommandException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "# only a comment\n", "id:\u00A0worker-a\n"})
+    void explainsAFileWithoutFields(String content) throws IOException {
+        Path file = writeFile(content);
+        assertThatThrownBy(() -> NodeConfigFile.readConfig(file)).hasMessageContaining("the file has no fields");
+    }
+
+    @Test
+    void reportsASyntaxErrorOnOneLineWithItsLineNumber() throws IOException {
+        Path file = writeFile(WORKER_CONFIG.replace("  first", "\tfirst"));
+        assertThatThrownBy(() -> NodeConfigFile.readConfig(file))
+                .hasMessageContaining("line 8: invalid YAML")
+                .hasMessageNotContaining("\n");
     }
 
     @Test
