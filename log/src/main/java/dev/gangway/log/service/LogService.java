@@ -3,7 +3,6 @@ package dev.gangway.log.service;
 import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
-import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardReport;
@@ -36,20 +35,18 @@ public final class LogService implements CoordinatorSession.Listener {
     private final CoordinatorRequests coordinatorRequests;
     private final LocalPartitionService partitionService;
     private final Map<Integer, ShardReport> lastReports = new HashMap<>();
-    private @Nullable NodeMetadata metadata;
+    private final NodeMetadataStore metadataStore;
 
-    /** Whether {@code node.meta} has an older format version, with which the previous release would open new entries. */
-    private boolean upgrading;
-
+    /** Waits for the upgrade of the data directory, before which no entry may be written. */
     private CoordinatorMessage.@Nullable LogAssignment deferredAssignment;
-    private boolean metadataWritten;
-    private boolean writingMetadata;
+
     private boolean heartbeatScheduled;
     private long tickCount;
 
     public LogService(LogNodeConfig config, Environment environment, Disk disk) {
         this.config = config;
         this.disk = disk;
+        metadataStore = new NodeMetadataStore(disk, this::applyDeferredAssignment);
         node = new LocalNode(config.nodeId(), environment);
         services = NodeServices.createServices(node, disk, config.diskLimitBytes());
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
@@ -60,9 +57,8 @@ public final class LogService implements CoordinatorSession.Listener {
 
     /** Reads the data directory and binds the port. It writes nothing before the first assignment. */
     public void start() throws IOException {
-        metadata = NodeMetadata.readFrom(disk);
-        metadataWritten = true;
-        upgrading = metadata != null && metadata.formatVersion() < Envelope.FORMAT_VERSION;
+        metadataStore.loadMetadata();
+        NodeMetadata metadata = metadataStore.getMetadata();
         services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
         shards.scanDisk();
         node.getEnvironment()
@@ -89,6 +85,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     @Override
     public void onConnect() {
+        NodeMetadata metadata = metadataStore.getMetadata();
         coordinator.sendMessage(new NodeMessage.RegisterLogNode(
                 config.nodeId(),
                 node.getIncarnation(),
@@ -115,6 +112,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     private void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
         LogTopology topology = assignment.topology();
+        NodeMetadata metadata = metadataStore.getMetadata();
         if (metadata != null && !metadata.clusterId().equals(topology.clusterId())) {
             LOGGER.error(
                     "Ignoring clusterId={}: the data directory belongs to clusterId={}",
@@ -126,18 +124,8 @@ public final class LogService implements CoordinatorSession.Listener {
             return;
         }
         boolean current = metadata == null || topology.version() >= metadata.topologyVersion();
-        if (metadata == null || topology.version() > metadata.topologyVersion() || upgrading) {
-            long version =
-                    metadata == null ? topology.version() : Math.max(topology.version(), metadata.topologyVersion());
-            metadata = new NodeMetadata(
-                    Envelope.FORMAT_VERSION,
-                    topology.clusterId(),
-                    version,
-                    services.budget().getDiskBytes());
-            metadataWritten = false;
-        }
-        writeMetadata();
-        if (upgrading) {
+        metadataStore.recordTopology(topology, services.budget().getDiskBytes());
+        if (metadataStore.isUpgrading()) {
             deferredAssignment = assignment;
             return;
         }
@@ -149,28 +137,12 @@ public final class LogService implements CoordinatorSession.Listener {
         shards.applyAssignment(assignment, current);
     }
 
-    /** After a disk error, the next assignment tries again. */
-    private void writeMetadata() {
-        NodeMetadata written = metadata;
-        if (written == null || metadataWritten || writingMetadata) {
-            return;
+    private void applyDeferredAssignment() {
+        CoordinatorMessage.LogAssignment deferred = deferredAssignment;
+        deferredAssignment = null;
+        if (deferred != null) {
+            applyAssignment(deferred);
         }
-        writingMetadata = true;
-        written.writeTo(disk, error -> {
-            writingMetadata = false;
-            if (error == null) {
-                metadataWritten = written.equals(metadata);
-                upgrading = false;
-                writeMetadata();
-                CoordinatorMessage.LogAssignment deferred = deferredAssignment;
-                deferredAssignment = null;
-                if (deferred != null) {
-                    applyAssignment(deferred);
-                }
-            } else {
-                LOGGER.warn("Cannot write the node's metadata: {}", error.toString());
-            }
-        });
     }
 
     private void handleShardChange(Shard shard) {
