@@ -45,10 +45,6 @@ public final class ByteReader {
     }
 
     /** Little-endian. */
-    public long readLong() {
-        return Bytes.getLong(array, skipBytes(Long.BYTES));
-    }
-
     public long readZigzag() {
         return Bytes.decodeZigzag(readVarint());
     }

@@ -25,52 +25,12 @@ public abstract class SegmentedHashTable {
     private static final int DEPTH_INDEX = 1;
     private static final int REMAINING_INSERTS_INDEX = 2;
 
-    private static final int MIN_SLOT_COUNT = 16;
-
-    /** Just under 256 KiB: few segment headers to cache, and no humongous object for the garbage collector. */
-    private static final int MAX_SEGMENT_WORDS = 32_000;
-
-    private static final int MAX_DEPTH = 14;
-    private static final int JITTER_MULTIPLIER = 0x9E3779B9;
     private static final int SEGMENT_OVERHEAD_BYTES = 24 + FIRST_SLOT_INDEX * Long.BYTES;
-
-    private static final double MIN_FULL_LOAD = 0.68;
-    private static final double MAX_FULL_LOAD = 0.8;
-    private static final double RESIZED_LOAD = 0.47;
-    private static final double MIN_REUSED_LOAD = 0.42;
-    private static final double MAX_REUSED_LOAD = 0.6;
-    private static final double SHRINK_LOAD = 0.4;
 
     /** The only segment of an empty table. It accepts no insert, so it is never written. */
     private static final long[] EMPTY_SEGMENT = {1, 0, 0, 0};
 
-    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
-    /** Buffers that all tables of a thread share. */
-    private static final class Scratch {
-        private long[] liveSlots = new long[0];
-
-        /** One bit for each index of the segment that is being filled. */
-        long[] usedBits = new long[0];
-
-        private int[] prefetchTargets = new int[0];
-
-        long[] getLiveSlots(int length) {
-            if (liveSlots.length < length) {
-                liveSlots = new long[2 * length];
-            }
-            return liveSlots;
-        }
-
-        int[] getPrefetchTargets(int length) {
-            if (prefetchTargets.length < length) {
-                prefetchTargets = new int[2 * length];
-            }
-            return prefetchTargets;
-        }
-    }
-
-    private final Scratch scratch = SCRATCH.get();
+    private final HashTableScratch scratch = HashTableScratch.getCurrent();
     private final MemoryAccount memory;
     private long[][] directory = {EMPTY_SEGMENT};
     private int directoryDepth;
@@ -207,15 +167,13 @@ public abstract class SegmentedHashTable {
      */
     protected final void startLoad(long expectedCount) {
         clearSlots();
-        while ((expectedCount >>> directoryDepth) > MAX_SEGMENT_WORDS * RESIZED_LOAD && directoryDepth < MAX_DEPTH) {
-            directoryDepth++;
-        }
+        directoryDepth = SegmentSizing.chooseDepth(expectedCount);
         segmentCount = 1 << directoryDepth;
         directory = new long[segmentCount][];
         loadIndexes = new int[segmentCount];
         Arrays.fill(loadIndexes, FIRST_SLOT_INDEX);
         for (int directoryIndex = 0; directoryIndex < segmentCount; directoryIndex++) {
-            int segmentSlotCount = chooseSlotCount((int) (expectedCount >>> directoryDepth));
+            int segmentSlotCount = SegmentSizing.chooseSlotCount((int) (expectedCount >>> directoryDepth));
             installSegment(getFirstHash(directoryIndex), directoryDepth, segmentSlotCount);
         }
     }
@@ -261,7 +219,7 @@ public abstract class SegmentedHashTable {
         if (liveCount == 0 && slotCount > 0) {
             clearSlots();
         }
-        if (slotCount <= liveCount / SHRINK_LOAD + (long) MIN_SLOT_COUNT * segmentCount) {
+        if (!SegmentSizing.needsShrink(slotCount, liveCount, segmentCount)) {
             return false;
         }
         sweepNextSegment();
@@ -279,19 +237,17 @@ public abstract class SegmentedHashTable {
         long[] segment = getSegment(hash);
         int depth = (int) segment[DEPTH_INDEX];
         long oldSlotCount = slotCount == 0 ? 0 : segment[SLOT_COUNT_INDEX];
-        int newSlotCount = chooseSlotCount(liveCount);
-        if (newSlotCount == oldSlotCount
-                || (liveCount > MIN_REUSED_LOAD * oldSlotCount && liveCount <= MAX_REUSED_LOAD * oldSlotCount)) {
+        if (SegmentSizing.canReuseArray(oldSlotCount, liveCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
-            segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(oldSlotCount, hash);
+            segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(oldSlotCount, hash);
             fillSegment(segment, liveSlots, 0, liveCount);
             return;
         }
         countSegment(oldSlotCount, -1);
-        if (maySplit && newSlotCount > MAX_SEGMENT_WORDS && depth < MAX_DEPTH) {
+        if (maySplit && SegmentSizing.needsSplit(liveCount, depth)) {
             splitSegment(hash, depth, liveSlots, liveCount);
         } else {
-            fillSegment(installSegment(hash, depth, newSlotCount), liveSlots, 0, liveCount);
+            fillSegment(installSegment(hash, depth, SegmentSizing.chooseSlotCount(liveCount)), liveSlots, 0, liveCount);
         }
     }
 
@@ -311,9 +267,10 @@ public abstract class SegmentedHashTable {
                 liveSlots[lowerCount++] = slot;
             }
         }
-        long[] lower = installSegment(hash & ~splitBit, depth + 1, chooseSlotCount(lowerCount));
+        long[] lower = installSegment(hash & ~splitBit, depth + 1, SegmentSizing.chooseSlotCount(lowerCount));
         fillSegment(lower, liveSlots, 0, lowerCount);
-        long[] upper = installSegment(hash | splitBit, depth + 1, chooseSlotCount(liveCount - lowerCount));
+        long[] upper =
+                installSegment(hash | splitBit, depth + 1, SegmentSizing.chooseSlotCount(liveCount - lowerCount));
         fillSegment(upper, liveSlots, lowerCount, liveCount);
         segmentCount++;
     }
@@ -323,7 +280,7 @@ public abstract class SegmentedHashTable {
         long[] segment = new long[FIRST_SLOT_INDEX + segmentSlotCount];
         segment[SLOT_COUNT_INDEX] = segmentSlotCount;
         segment[DEPTH_INDEX] = depth;
-        segment[REMAINING_INSERTS_INDEX] = chooseInsertLimit(segmentSlotCount, hash);
+        segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(segmentSlotCount, hash);
         int directorySpan = 1 << (directoryDepth - depth);
         int first = getDirectoryIndex(hash) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
@@ -342,10 +299,7 @@ public abstract class SegmentedHashTable {
     /** Inserts live slots into an empty segment. A bitmap finds each free index without an unpredictable branch. */
     private void fillSegment(long[] segment, long[] liveSlots, int fromIndex, int toIndex) {
         int lastWord = segment.length / Long.SIZE;
-        if (scratch.usedBits.length <= lastWord) {
-            scratch.usedBits = new long[2 * lastWord + 1];
-        }
-        long[] usedBits = scratch.usedBits;
+        long[] usedBits = scratch.getUsedBits(lastWord + 1);
         Arrays.fill(usedBits, 0, lastWord, 0);
         usedBits[lastWord] = -1L << segment.length;
         usedBits[0] |= (1L << FIRST_SLOT_INDEX) - 1;
@@ -363,16 +317,5 @@ public abstract class SegmentedHashTable {
             segment[word * Long.SIZE + Bits.findBitIndex(freeBit)] = slot;
         }
         segment[REMAINING_INSERTS_INDEX] -= toIndex - fromIndex;
-    }
-
-    /** Varies with {@code hash}, since segments that fill at the same rate would all be rebuilt in the same epochs. */
-    private static long chooseInsertLimit(long segmentSlotCount, int hash) {
-        double fraction = Integer.toUnsignedLong((hash ^ (hash >>> Short.SIZE)) * JITTER_MULTIPLIER)
-                / (double) (1L << Integer.SIZE);
-        return (long) (segmentSlotCount * (MIN_FULL_LOAD + fraction * (MAX_FULL_LOAD - MIN_FULL_LOAD)));
-    }
-
-    private static int chooseSlotCount(int liveCount) {
-        return Math.max(MIN_SLOT_COUNT, (int) (liveCount / RESIZED_LOAD));
     }
 }
