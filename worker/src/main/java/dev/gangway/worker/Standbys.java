@@ -35,13 +35,13 @@ final class Standbys implements CopyFollower.Policy {
 
     private static final long MAX_PROMOTED_WINDOW_BYTES = 4 << 20;
 
-    private final List<KeyGroupId> ids;
     /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
     private static final long PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final LoopServices services;
     private final ReplicaStore store;
     private final GroupMember member;
+    private final List<KeyGroupId> ids;
 
     private final long startNs;
     private final CopyFollower follower;

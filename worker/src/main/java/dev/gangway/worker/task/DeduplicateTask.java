@@ -57,7 +57,7 @@ final class DeduplicateTask {
                 ? null
                 : new DeduplicateOperator(
                         deployment.spec(),
-                        context.createRouter(ROUND),
+                        new ShuffleRouter(context, ROUND),
                         context.getServices().experiments().combineCounts());
         LongSupplier currentEpoch = () -> barriers.element().epoch();
         exceptionRows = context.getAppender().createSink(deployment.exceptionsTopicId(), currentEpoch);

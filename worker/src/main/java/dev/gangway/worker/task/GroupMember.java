@@ -265,16 +265,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     }
 
     @Override
-    public RecordRouter createRouter(int round) {
-        int[][] ownersByStageId = new int[RecordRouter.EXCEPTIONS_STAGE_ID + 1][];
-        deployment.stages().forEach(stage -> ownersByStageId[stage.stageId()] = stage.keyGroupOwners());
-        ownersByStageId[RecordRouter.EXCEPTIONS_STAGE_ID] =
-                deployment.stages().get(0).keyGroupOwners();
-        return (stageId, keyGroup, record, offset, length) -> shuffle.sendRecord(
-                round, ownersByStageId[stageId][keyGroup], stageId, keyGroup, record, offset, length);
-    }
-
-    @Override
     public void schedulePoll() {
         lastProgressNs = services.loop().getNanoTime();
         if (!pollScheduled) {

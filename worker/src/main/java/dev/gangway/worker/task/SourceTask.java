@@ -59,7 +59,7 @@ final class SourceTask {
         this.context = context;
         deployment = context.getDeployment();
         log = context.getServices().log();
-        router = new EventRouter(deployment.spec(), context.createRouter(ROUND));
+        router = new EventRouter(deployment.spec(), new ShuffleRouter(context, ROUND));
         operator = new SourceOperator(deployment.spec(), router);
         pacer = new SourcePacer(partitions, budget.computeEpochBytes());
         maxStalledBytes = budget.computeStalledInputBytes();

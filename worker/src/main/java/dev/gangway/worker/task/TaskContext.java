@@ -1,6 +1,5 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
@@ -21,9 +20,6 @@ interface TaskContext {
     Shuffle getShuffle();
 
     EpochAppender getAppender();
-
-    /** Returns a router that pushes records to their key groups' owners in {@code round}. */
-    RecordRouter createRouter(int round);
 
     /** Reports progress, and has the tasks polled soon. */
     void schedulePoll();
