@@ -225,7 +225,7 @@ final class StallMonitor {
                 .map(Session::getNodeId)
                 .filter(workerId -> !exclusions.isExcluded(workerId))
                 .toList();
-        if (slowIds.isEmpty() || !membership.getExclusions().mayExcludeSlowNode(membership.getWorkers())) {
+        if (slowIds.isEmpty() || !exclusions.mayExcludeSlowNode(membership.getWorkers())) {
             return null;
         }
         String cause = "answers far more slowly than its peers";

@@ -82,8 +82,7 @@ public final class Membership {
                 .forEach(node -> awaitedNodeIds.add(node.id()));
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
-                Session.HEARTBEAT_CHECK_INTERVAL_MS,
-                () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
+                HeartbeatTimer.TICK_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
     }
 
     public Exclusions getExclusions() {
@@ -158,13 +157,14 @@ public final class Membership {
         Session session = registration instanceof NodeMessage.RegisterWorker worker
                 ? new WorkerSession(connection, worker, nowMs)
                 : new LogSession(connection, (NodeMessage.RegisterLogNode) registration, nowMs);
-        String refusal = findRefusal(session);
+        Session previous = sessions.get(session.getNodeId());
+        String refusal = RegistrationValidator.findRefusal(session, previous, store.getProposed());
         if (refusal != null) {
             LOG.warn("Refusing node {}: {}", session.getNodeId(), refusal);
             connection.closeLater();
             return;
         }
-        Session previous = sessions.get(session.getNodeId());
+
         if (previous != null) {
             removeSession(previous);
         }
@@ -193,22 +193,6 @@ public final class Membership {
         return workers.values().stream()
                 .filter(worker -> worker.isAlive() && worker.getHost().equals(host))
                 .toList();
-    }
-
-    private @Nullable String findRefusal(Session session) {
-        Metadata metadata = store.getProposed();
-        Session previous = sessions.get(session.getNodeId());
-        if (previous != null && previous.isAlive() && previous.getIncarnation() != session.getIncarnation()) {
-            return "another live process has this id";
-        }
-        if (session instanceof LogSession logSession) {
-            String clusterId = logSession.getRegistration().clusterId();
-            if (clusterId != null && !clusterId.equals(metadata.getClusterId())) {
-                return "its data directory has clusterId=" + clusterId + ", not " + metadata.getClusterId();
-            }
-            return metadata.findWorker(session.getNodeId()) != null ? "a worker has this id" : null;
-        }
-        return metadata.findLogNode(session.getNodeId()) != null ? "a log node has this id" : null;
     }
 
     private void addSession(Session session) {

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.membership;
 
-import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
 import io.netty.buffer.ByteBuf;
@@ -10,20 +9,15 @@ import java.util.List;
 
 /** The session of one node process with this leader. A silent session stays open for a while, but is not alive. */
 public abstract sealed class Session permits WorkerSession, LogSession {
-    private static final int CHECKS_PER_HEARTBEAT = 2;
-    static final long HEARTBEAT_CHECK_INTERVAL_MS =
-            CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / CHECKS_PER_HEARTBEAT;
-    private static final int CHECKS_PER_IDLE_HEARTBEAT =
-            (int) (CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS / HEARTBEAT_CHECK_INTERVAL_MS);
-
     private final NodeConnection connection;
     private final String nodeId;
     private final long incarnation;
     private final String host;
     private final Liveness liveness;
     private final DelayHistory roundTrips = new DelayHistory();
+    private final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
     private int unansweredProbeCount;
-    private int checksUntilHeartbeat;
+
     private long clockOffsetMs;
 
     Session(NodeConnection connection, String nodeId, long incarnation, String host, long nowMs) {
@@ -36,17 +30,18 @@ public abstract sealed class Session permits WorkerSession, LogSession {
 
     /** Encodes {@code message} once for all {@code sessions}. */
     public static void broadcastMessage(Collection<? extends Session> sessions, CoordinatorMessage message) {
-        sessions.forEach(Session::markSent);
+        for (Session session : sessions) {
+            session.heartbeatTimer.recordSend();
+        }
         sendToAll(sessions, message);
     }
 
-    /** Runs every {@link #HEARTBEAT_CHECK_INTERVAL_MS}, and sends to the sessions that have had no other message. */
+    /** Runs every {@link HeartbeatTimer#TICK_MS}, and sends to the sessions that have had no other message. */
     static void sendDueHeartbeats(Collection<Session> sessions, long wallClockMs) {
         List<Session> active = new ArrayList<>();
         List<Session> idle = new ArrayList<>();
         for (Session session : sessions) {
-            if (--session.checksUntilHeartbeat <= 0) {
-                session.checksUntilHeartbeat = session.isIdle() ? CHECKS_PER_IDLE_HEARTBEAT : CHECKS_PER_HEARTBEAT;
+            if (session.heartbeatTimer.advanceTick(session.isIdle())) {
                 (session.isIdle() ? idle : active).add(session);
             }
         }
@@ -75,7 +70,7 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     }
 
     public final void sendMessage(CoordinatorMessage message) {
-        markSent();
+        heartbeatTimer.recordSend();
         connection.sendFrame(connection.encodeMessage(message));
     }
 
@@ -129,9 +124,5 @@ public abstract sealed class Session permits WorkerSession, LogSession {
 
     final void setClockOffsetMs(long offsetMs) {
         clockOffsetMs = offsetMs;
-    }
-
-    private void markSent() {
-        checksUntilHeartbeat = CHECKS_PER_HEARTBEAT;
     }
 }
