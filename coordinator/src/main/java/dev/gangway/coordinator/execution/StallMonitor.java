@@ -156,9 +156,9 @@ final class StallMonitor {
     }
 
     private long computeOutlierTimeoutMs() {
-        long usualDelayMs =
+        long baselineDelayMs =
                 Math.max(membership.getTimeoutMs(), driver.getMetrics().getRecentMaxCommitLatencyMs());
-        return Math.min(MAX_OUTLIER_TIMEOUT_MS, OUTLIER_FACTOR * usualDelayMs);
+        return Math.min(MAX_OUTLIER_TIMEOUT_MS, OUTLIER_FACTOR * baselineDelayMs);
     }
 
     private List<MemberProgress> listLogWaiters(long minWaitMs) {

@@ -39,14 +39,14 @@ final class FailureDetector {
     void recordMessage(Session session) {
         long nowMs = clock.getTimeMs();
         Liveness liveness = session.getLiveness();
-        long gapMs = nowMs - liveness.lastHeardMs;
+        long gapMs = nowMs - liveness.lastReceivedMs;
         if (liveness.alive
-                && liveness.lastHeardMs - CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS >= liveness.busySinceMs) {
+                && liveness.lastReceivedMs - CoordinatorSession.IDLE_HEARTBEAT_INTERVAL_MS >= liveness.busySinceMs) {
             gapsMsByHost
                     .computeIfAbsent(session.getHost(), host -> new RecentMaximum(clock, GAP_PERIOD_MS))
                     .addValue(gapMs);
         }
-        liveness.lastHeardMs = nowMs;
+        liveness.lastReceivedMs = nowMs;
     }
 
     /** The timeout of a busy node that has warmed up, on the host with the longest gaps. */

@@ -70,7 +70,7 @@ final class HostVerifier {
         }
     }
 
-    /** The caller has dealt with the end of {@code session}. */
+    /** The caller has handled the end of {@code session}. */
     void removeSession(Session session) {
         Verification verification = verificationsByHost.get(session.getHost());
         if (verification != null) {

@@ -11,7 +11,7 @@ final class Liveness {
     private static final long RESUMED_WARM_UP_PERIOD_MS = 5_000;
 
     boolean alive = true;
-    long lastHeardMs;
+    long lastReceivedMs;
 
     /** The start of the current period of frequent heartbeats. */
     long busySinceMs = NEVER;
@@ -22,7 +22,7 @@ final class Liveness {
     private long warmUpPeriodMs = WARM_UP_PERIOD_MS;
 
     Liveness(long nowMs) {
-        lastHeardMs = nowMs;
+        lastReceivedMs = nowMs;
     }
 
     /** The node was already working when its session began. */
@@ -40,6 +40,6 @@ final class Liveness {
     }
 
     long measureSilenceMs(long nowMs) {
-        return nowMs - (busySinceMs == NEVER ? lastHeardMs : Math.max(lastHeardMs, busySinceMs));
+        return nowMs - (busySinceMs == NEVER ? lastReceivedMs : Math.max(lastReceivedMs, busySinceMs));
     }
 }

@@ -231,16 +231,16 @@ public final class Membership {
     private void handleMessage(Session session, NodeMessage message) {
         Liveness liveness = session.getLiveness();
         detector.recordMessage(session);
-        lastMessageMs = liveness.lastHeardMs;
+        lastMessageMs = liveness.lastReceivedMs;
         if (!liveness.alive) {
             LOG.info("Node {} is alive again", session.getNodeId());
             liveness.alive = true;
             if (session instanceof WorkerSession) {
-                lastWorkerJoinMs = liveness.lastHeardMs;
+                lastWorkerJoinMs = liveness.lastReceivedMs;
             }
         }
         if (message instanceof NodeMessage.ProbeReply reply) {
-            session.recordProbeReply(liveness.lastHeardMs, clock.getNanoTime() - reply.timeNs());
+            session.recordProbeReply(liveness.lastReceivedMs, clock.getNanoTime() - reply.timeNs());
             hostVerifier.handleReply(session, reply.timeNs());
             return;
         }
@@ -248,22 +248,22 @@ public final class Membership {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
-            log.recordHeartbeat(heartbeat, liveness.lastHeardMs);
+            log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
         }
         listener.onMessage(session, message);
     }
 
-    private void handleClose(Session session, boolean expectedBack) {
-        boolean verified = hostVerifier.isVerifying(session.getHost());
+    private void handleClose(Session session, boolean reconnectExpected) {
+        boolean verifying = hostVerifier.isVerifying(session.getHost());
         removeSession(session);
         if (!session.isAlive()) {
             return;
         }
-        if (expectedBack) {
+        if (reconnectExpected) {
             awaitedNodeIds.add(session.getNodeId());
             graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
         } else {
-            if (!verified) {
+            if (!verifying) {
                 verifyHost(session);
             }
             listener.onLoss(List.of(session.getNodeId()), "closed its connection");
@@ -308,7 +308,8 @@ public final class Membership {
             listener.onLoss(overdue, "did not register with the active coordinator");
         }
         sessions.values().stream()
-                .filter(session -> nowMs - session.getLiveness().lastHeardMs > SESSION_TIMEOUT_MS && !session.isAlive())
+                .filter(session ->
+                        nowMs - session.getLiveness().lastReceivedMs > SESSION_TIMEOUT_MS && !session.isAlive())
                 .toList()
                 .forEach(this::removeSession);
     }
@@ -319,7 +320,8 @@ public final class Membership {
             return nowMs - lastMessageMs > GRACE_MS
                     && !store.getProposed().getLogNodes().isEmpty();
         }
-        long heardCount = sessions.values().stream().filter(Session::isAlive).count() - silentCount;
-        return heardCount < silentCount + overdueCount;
+        long responsiveCount =
+                sessions.values().stream().filter(Session::isAlive).count() - silentCount;
+        return responsiveCount < silentCount + overdueCount;
     }
 }

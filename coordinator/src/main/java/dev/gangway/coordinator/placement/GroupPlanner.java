@@ -131,8 +131,7 @@ public final class GroupPlanner {
                 }
             }
         }
-        // In host order each host keeps its cell of the shuffle, and with it its connections, whatever happens to the
-        // others.
+        // In host order, a host keeps its shuffle cell and its connections when another host fails.
         List<TaskGroup.Member> members = List.copyOf(taskCountsByMember.keySet());
         PreviousGroup previous = new PreviousGroup(draft.job(), members);
         StandbyAssigner standbyAssigner = new StandbyAssigner(members.stream()

@@ -88,10 +88,10 @@ public final class ReplicaRebuilder {
             if (nodeId.equals(shard.leader()) || !needsReplacement(shard, nodeId)) {
                 continue;
             }
-            List<String> staying =
+            List<String> retainedIds =
                     shard.replicas().stream().filter(id -> !id.equals(nodeId)).toList();
-            String target = chooseTarget(shard, staying);
-            if (target != null && staying.stream().allMatch(id -> health.isCurrent(shard, id))) {
+            String target = chooseTarget(shard, retainedIds);
+            if (target != null && retainedIds.stream().allMatch(id -> health.isCurrent(shard, id))) {
                 return ShardChanges.replaceReplica(shard, nodeId, target);
             }
         }
@@ -106,10 +106,10 @@ public final class ReplicaRebuilder {
                                 || shard.abandonedReplicas().contains(nodeId)));
     }
 
-    private @Nullable String chooseTarget(ShardInfo shard, List<String> staying) {
+    private @Nullable String chooseTarget(ShardInfo shard, List<String> retainedIds) {
         LogNodeRecord target = ShardPlacer.chooseAdditionalReplica(
                 store.getProposed(),
-                staying,
+                retainedIds,
                 node -> !shard.replicas().contains(node.id())
                         && node.mode() == NodeMode.ACTIVE
                         && membership.findLiveLogNode(node.id()) != null);

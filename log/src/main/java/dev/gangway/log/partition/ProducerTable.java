@@ -57,7 +57,7 @@ public final class ProducerTable {
 
     /**
      * Classifies the batch at {@code index}. A new producer must start at sequence 0: a later batch that was
-     * accepted first would make the retry of an earlier one fail for good. An evicted one continues at any sequence.
+     * accepted first would make the retry of an earlier one fail permanently. An evicted one continues at any sequence.
      */
     public SequenceCheck checkSequence(int slot, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {

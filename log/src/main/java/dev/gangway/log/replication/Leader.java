@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
 
-    /** After this time without a majority, clients are sent away so that they look for another leader. */
+    /** After this time without a majority, clients are refused so that they look for another leader. */
     private static final long QUORUM_TIMEOUT_MS = 2_000;
 
     private enum Phase {

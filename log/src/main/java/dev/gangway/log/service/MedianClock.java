@@ -26,7 +26,7 @@ final class MedianClock {
     private final Map<String, Sample> sampleByPeer = new TreeMap<>();
     private @Nullable Sample previousMedian;
     private @Nullable Sample coordinatorSample;
-    private boolean alone;
+    private boolean singleNode;
 
     /** A clock that showed at least {@code timeMs}, and at most the uncertainty more, at {@code receivedNs}. */
     private record Sample(long timeMs, long receivedNs, long uncertaintyNs) {
@@ -51,7 +51,7 @@ final class MedianClock {
     }
 
     void setNodeCount(int nodeCount) {
-        alone = nodeCount <= 1;
+        singleNode = nodeCount <= 1;
     }
 
     void setCoordinatorTime(long timeMs) {
@@ -65,8 +65,8 @@ final class MedianClock {
         sampleByPeer.merge(
                 peerId,
                 sample,
-                (old, fresh) -> fresh.uncertaintyNs <= old.uncertaintyNs || nowNs - old.receivedNs > SAMPLE_REFRESH_NS
-                        ? fresh
+                (old, latest) -> latest.uncertaintyNs <= old.uncertaintyNs || nowNs - old.receivedNs > SAMPLE_REFRESH_NS
+                        ? latest
                         : old);
         if (previousMedian == null) {
             updateOffset();
@@ -76,7 +76,7 @@ final class MedianClock {
     void updateOffset() {
         long nowNs = loop.getNanoTime();
         sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
-        if (alone || !sampleByPeer.isEmpty()) {
+        if (singleNode || !sampleByPeer.isEmpty()) {
             long timeMs = getTimeMs();
             // Storing the same vote again would lose the fraction of a millisecond on every tick.
             if (previousMedian == null || timeMs != previousMedian.getVote(nowNs, Long.MIN_VALUE)) {
@@ -94,7 +94,7 @@ final class MedianClock {
     long getTimeMs() {
         long nowNs = loop.getNanoTime();
         long localMs = loop.getCurrentTimeMs();
-        if (alone) {
+        if (singleNode) {
             return localMs;
         }
         Sample tieBreaker = previousMedian != null ? previousMedian : coordinatorSample;

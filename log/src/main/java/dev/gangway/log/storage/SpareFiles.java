@@ -28,7 +28,7 @@ final class SpareFiles {
     private final Deque<SpareFile> files = new ArrayDeque<>();
 
     /** Files of an earlier process, whose bases are unknown. */
-    private final List<String> leftoverPaths = new ArrayList<>();
+    private final List<String> orphanPaths = new ArrayList<>();
 
     private long nextFileNumber;
 
@@ -37,10 +37,10 @@ final class SpareFiles {
         this.directory = directory;
     }
 
-    /** Takes note of an entry of the replica's directory that was found at startup. */
+    /** Records an entry of the replica's directory that was found at startup. */
     void scanName(String name) {
         if (name.startsWith(PREFIX)) {
-            leftoverPaths.add(directory + "/" + name);
+            orphanPaths.add(directory + "/" + name);
         }
     }
 
@@ -67,8 +67,8 @@ final class SpareFiles {
     }
 
     void deleteExpiredFiles(long nowNs) {
-        leftoverPaths.forEach(this::deleteFile);
-        leftoverPaths.clear();
+        orphanPaths.forEach(this::deleteFile);
+        orphanPaths.clear();
         while (!files.isEmpty() && nowNs - files.getFirst().createdNs >= TIMEOUT_NS) {
             deleteFile(files.removeFirst().path);
         }
@@ -82,6 +82,6 @@ final class SpareFiles {
     /** The caller deletes the replica's directory. */
     void deleteFiles() {
         files.clear();
-        leftoverPaths.clear();
+        orphanPaths.clear();
     }
 }

@@ -43,13 +43,13 @@ public final class RecordCursor {
     public void readNextRecord() {
         int start = records.skipPrefixedBytes();
         int end = records.getPosition();
-        if (!findValueOfUsualRecord(records.getArray(), start, end)) {
+        if (!findValueOfKeylessRecord(records.getArray(), start, end)) {
             findValue(start, end);
         }
     }
 
     /** Handles a valid record without a key, whose fields up to the value's length lie in the 8 bytes after the attributes. */
-    private boolean findValueOfUsualRecord(byte[] array, int start, int end) {
+    private boolean findValueOfKeylessRecord(byte[] array, int start, int end) {
         if (end - start <= Long.BYTES) {
             return false;
         }

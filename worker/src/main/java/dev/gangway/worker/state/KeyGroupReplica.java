@@ -62,7 +62,7 @@ public abstract class KeyGroupReplica {
 
     /**
      * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the counts to its
-     * promotion, until it has reached {@code maxStoredBytes}. From then on it works off the stored ones gradually.
+     * promotion, until it has reached {@code maxStoredBytes}. From then on it indexes the stored ones gradually.
      */
     void followBatches(List<byte[]> batches, long maxStoredBytes) {
 
