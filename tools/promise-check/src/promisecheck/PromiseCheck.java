@@ -124,7 +124,7 @@ public final class PromiseCheck {
             case "large-group" ->
                 new LoadScenario(
                         new Cluster.Shape(Cluster.LAUNCHER, 7, "--worker-heap 1g --data-loops 3"),
-                        Workload.createRandom(random, 24, irregular).withParallelism(random.nextInt(21, 29)),
+                        Workload.createRandom(random, 24, irregular).scaleJob(random.nextInt(21, 29)),
                         1,
                         createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS)
                                 .subList(0, 8));
@@ -132,7 +132,7 @@ public final class PromiseCheck {
                 new LoadScenario(
                         new Cluster.Shape(Cluster.LAUNCHER, 150, "--worker-heap 384m --data-loops 1"),
                         Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false))
-                                .withParallelism(150),
+                                .scaleJob(150),
                         1,
                         List.of(
                                 new Fault(Target.WORKER, Action.KILL, 2_000),

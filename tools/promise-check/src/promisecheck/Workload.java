@@ -58,9 +58,11 @@ record Workload(
                 traffic);
     }
 
-    Workload withParallelism(int newParallelism) {
+    /** The result deduplicates, so that its records take both rounds of the shuffle. */
+    Workload scaleJob(int newParallelism) {
+        long newRetentionMs = getExpiryMs();
         return new Workload(
-                isJson, idType, partitionCount, newParallelism, outOfOrdernessMs, retentionMs, windows, traffic);
+                isJson, idType, partitionCount, newParallelism, outOfOrdernessMs, newRetentionMs, windows, traffic);
     }
 
     boolean hasDeduplication() {

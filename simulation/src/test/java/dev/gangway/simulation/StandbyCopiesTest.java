@@ -47,7 +47,7 @@ class StandbyCopiesTest {
         long ownedBytes = measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, false);
         assertThat((double) measureStateBytes(ClusterShape.AMPLE_MEMORY_BYTES, true) / ownedBytes)
                 .as("a copy has the ids, but no index")
-                .isBetween(1.2, 1.8);
+                .isBetween(1.2, 1.4);
 
         long shortLimitBytes = ownedBytes / WORKER_COUNT * 3 / 2;
         assertThat((double) measureStateBytes(shortLimitBytes, true) / ownedBytes)

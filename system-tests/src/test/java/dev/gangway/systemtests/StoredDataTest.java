@@ -23,10 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data survives a stop and an upgrade. {@code system-tests/create-stored-data} describes the fixture's content. */
 class StoredDataTest {
-    private static final String FIXTURE_FILE = "system-tests/src/test/resources/stored-data-v1.tar.gz";
+    private static final String FIXTURE_DIRECTORY = "system-tests/src/test/resources/";
     private static final int UNKNOWN_VERSION = 99;
 
     @RegisterExtension
@@ -47,14 +48,15 @@ class StoredDataTest {
     }
 
     /** The job has been suspended since the fixture was created, with a window end in every millisecond since then. */
-    @Test
-    void suspendedJobOfTheFixtureResumesWithItsState() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"stored-data-v1.tar.gz", "stored-data-v2.tar.gz"})
+    void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName) throws Exception {
         cluster.stopCluster();
         TestCluster.deleteDirectory(cluster.getDirectory().resolve("data"));
         Command.runProgram(
                         "tar",
                         "-xzf",
-                        FIXTURE_FILE,
+                        FIXTURE_DIRECTORY + fixtureName,
                         "--no-same-owner",
                         "-C",
                         cluster.getDirectory().toString())
@@ -76,7 +78,7 @@ class StoredDataTest {
                 .containsExactly(1L, 2L, 3L);
     }
 
-    /** Each file has a CRC-32C of all later bytes at {@code checksumIndex}, and a version of 1 at {@code versionIndex}. */
+    /** Each file has a CRC-32C of all later bytes at {@code checksumIndex}, and its version at {@code versionIndex}. */
     @ParameterizedTest
     @CsvSource({"log-0, node.meta, 4, 8", "coordinator-0, generation, 0, 7"})
     void unknownFormatVersionIsRefusedBeforeAnyWrite(

@@ -6,7 +6,10 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogEvent;
+import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,10 +55,29 @@ class CheckpointUpgradeTest {
         assertThat(backlogResult.effectiveTime()).isEqualTo(BACKLOG_EVENT_MS);
     }
 
-    private static void readInput(PartitionReader reader) {
+    /** With the new rules the timeout would have ended, and the committed record would be emitted again, as a late one. */
+    @Test
+    void replayRestartsFailoverTimeoutAsVersion1Did() {
+        long returnMs = START_MS + 60_000;
+        PartitionReader reader = source.restoreReader(createVersion1Checkpoint(), START_MS + 10_000);
+        readRegularRecords(reader);
+        List<LogEvent> outages = Stream.of(DELAYED_APPEND_MS, START_MS + 30_000)
+                .map(timeMs -> new LogEvent(LogEvent.Kind.OUTAGE, timeMs, timeMs - 10, -1))
+                .toList();
+        reader.readBatches(Unpooled.EMPTY_BUFFER, outages, returnMs);
+        readRecord(reader, BACKLOG_EVENT_MS, returnMs);
+
+        assertThat(sink.results).isEmpty();
+    }
+
+    private static void readRegularRecords(PartitionReader reader) {
         for (int index = 0; index < REGULAR_COUNT; index++) {
             readRecord(reader, START_MS + 50L * index - 20, START_MS + 50L * index);
         }
+    }
+
+    private static void readInput(PartitionReader reader) {
+        readRegularRecords(reader);
         readRecord(reader, DELAYED_APPEND_MS - 20, DELAYED_APPEND_MS);
         readRecord(reader, BACKLOG_EVENT_MS, BACKLOG_APPEND_MS);
     }
