@@ -41,6 +41,12 @@ of 50 or 100 ms in most seeds and windows of 500 ms, a seed takes about 0.35 s o
 - **Liveness timeouts**: a suspended job had been updated beyond the cluster's slots; the operator's `abandon` waited behind a command that needed it; a
   throttled key group was slower than its input. The operator model now shrinks jobs and has a second session, and the throttle ends like any fault.
 
+## Long runs
+
+Seeds 10,001 to 20,000 passed shortly before commit `a8afdb2`: 30 simulated hours, 170,205 faults and operator actions, 17,357 restarts of task groups and
+68 million records. That took 11 minutes on 6 threads of a shared 32-core host. Seeds 20,001 to 22,000 passed on `388977c`.
+The failing seeds per mutation in the manual were counted before the simulated producers last changed.
+
 ## Mutations
 
 The results are in docs/testing.md. Three of the five fail at most 1% of the seeds, so the fixed seeds alone would miss them.
