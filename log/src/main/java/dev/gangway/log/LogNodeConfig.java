@@ -10,8 +10,8 @@ import java.util.List;
  * @param address for workers and other log nodes
  * @param kafkaAddress advertised to Kafka clients
  * @param segmentBytes the largest size at which a shard starts a new segment
- * @param diskLimitBytes the node divides the smaller of this and the disk's available space. Nodes that share a disk need
- *     a limit each
+ * @param diskLimitBytes the node divides the smaller of this and the disk's available space. Nodes that share a disk
+ *     need a limit each
  * @param cacheBytes memory for the newest entries of the shards that the node leads
  */
 public record LogNodeConfig(

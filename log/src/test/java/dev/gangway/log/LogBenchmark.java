@@ -30,9 +30,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Runs three log nodes in one process on real sockets and files, under an open-loop load, and prints the acknowledgement
- * latency and the CPU time of each event loop. Half of the bytes are producers' batches and half are workers' appends of
- * 12 batches, all of 2.3 KB. Arguments: data directory, first port, MB/s, seconds.
+ * Runs three log nodes in one process on real sockets and files, under an open-loop load, and prints the
+ * acknowledgement latency and the CPU time of each event loop. Half of the bytes are producers' batches and half are
+ * workers' appends of 12 batches, all of 2.3 KB. Arguments: data directory, first port, MB/s, seconds.
  */
 public final class LogBenchmark {
     private static final int PADDING_BYTES = 2_250;

@@ -41,8 +41,8 @@ public interface Disk {
     }
 
     /**
-     * Durably renames a file, and creates the target's directories if needed. It is a mutation of the target's directory;
-     * none of {@code source} may be pending.
+     * Durably renames a file, and creates the target's directories if needed. It is a mutation of the target's
+     * directory; none of {@code source} may be pending.
      */
     void moveFile(String source, String target, Callback callback);
 

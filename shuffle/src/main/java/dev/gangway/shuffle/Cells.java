@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Divides the members into cells of consecutive indexes. In each round one member of a cell is its relay, and only relays
- * exchange frames between cells. With √n cells a round takes about 3n frames instead of n². Cells of one member are a
- * direct mesh. See journal/shuffle-routing.md.
+ * Divides the members into cells of consecutive indexes. In each round one member of a cell is its relay, and only
+ * relays exchange frames between cells. With √n cells a round takes about 3n frames instead of n². Cells of one member
+ * are a direct mesh. See journal/shuffle-routing.md.
  */
 public final class Cells {
     /** Up to this size the messages of a mesh cost less than the time of two more hops. */
@@ -29,8 +29,8 @@ public final class Cells {
     }
 
     /**
-     * Forms cells of at most {@code maxCellSize} members. A host's members stay in one cell if they fit, so that only the
-     * hop between relays crosses the network.
+     * Forms cells of at most {@code maxCellSize} members. A host's members stay in one cell if they fit, so that only
+     * the hop between relays crosses the network.
      *
      * @param addresses of each member, ordered by host
      */

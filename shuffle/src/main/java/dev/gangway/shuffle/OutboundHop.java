@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The sending side of one hop of one round: a channel to each peer, with the records that wait for it.
  *
  * <p>A channel's records become a frame when they fill one, at a barrier, or when the hop's flush interval has passed,
- * which bounds the messages per second. A channel sends while it has credit and queues its frames otherwise, so it never
- * blocks the connection or another channel.
+ * which bounds the messages per second. A channel sends while it has credit and queues its frames otherwise, so it
+ * never blocks the connection or another channel.
  */
 final class OutboundHop {
     private static final int FRAME_BYTES = 64 << 10;

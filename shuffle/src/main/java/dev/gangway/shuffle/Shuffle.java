@@ -8,8 +8,9 @@ import java.util.Arrays;
 /**
  * One member's end of an attempt's keyed push shuffle. Each round has its own channels, so no round blocks another.
  *
- * <p>Records are delivered as they arrive, whatever their epoch; receivers hold them until a watermark releases them. So
- * barriers need no alignment. A barrier only says that all records of its epoch, from all members, have been delivered.
+ * <p>Records are delivered as they arrive, whatever their epoch; receivers hold them until a watermark releases them.
+ * So barriers need no alignment. A barrier only says that all records of its epoch, from all members, have been
+ * delivered.
  */
 public final class Shuffle {
     private final ShuffleTransport transport;
@@ -18,7 +19,10 @@ public final class Shuffle {
     private final ShuffleLinks links;
     private final ShuffleRound[] rounds;
 
-    /** Callbacks run on the data loop, possibly inside {@link #sendRecord} or {@link #sendBarrier}, and must not call either. */
+    /**
+     * Callbacks run on the data loop, possibly inside {@link #sendRecord} or {@link #sendBarrier}, and must not call
+     * either.
+     */
     public interface Receiver {
         /** {@code record} is valid only during the call. */
         void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length);
@@ -56,7 +60,9 @@ public final class Shuffle {
         rounds[round].sendRecord(destination, stageId, keyGroup, record, offset, length);
     }
 
-    /** Ends {@code epoch} in {@code round}. No later record of this member has an effective time below the watermark. */
+    /**
+     * Ends {@code epoch} in {@code round}. No later record of this member has an effective time below the watermark.
+     */
     public void sendBarrier(int round, long epoch, long watermark) {
         rounds[round].sendBarrier(epoch, watermark);
     }
@@ -66,7 +72,9 @@ public final class Shuffle {
         return rounds[round].isWritable();
     }
 
-    /** The other members whose barrier or credit this member needs for {@code epoch}, in the earliest incomplete round. */
+    /**
+     * The other members whose barrier or credit this member needs for {@code epoch}, in the earliest incomplete round.
+     */
     public int[] listAwaitedMembers(long epoch) {
         for (ShuffleRound round : rounds) {
             if (!round.hasBarrier(epoch)) {

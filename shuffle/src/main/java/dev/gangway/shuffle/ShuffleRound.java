@@ -6,12 +6,12 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * One member's part in one all-to-all exchange. A record takes up to three hops: to its cell's relay, to the relay of its
- * destination's cell, and to its destination. It skips each hop that would begin and end at the same member. A barrier
- * takes all three, and enters a hop when every sender of the previous one has ended the epoch.
+ * One member's part in one all-to-all exchange. A record takes up to three hops: to its cell's relay, to the relay of
+ * its destination's cell, and to its destination. It skips each hop that would begin and end at the same member. A
+ * barrier takes all three, and enters a hop when every sender of the previous one has ended the epoch.
  *
- * <p>Deadlock freedom: the last hop consumes every frame at once, and a relay withholds a hop's credit only while a later
- * hop is over budget. Every wait therefore ends at a member that does not wait.
+ * <p>Deadlock freedom: the last hop consumes every frame at once, and a relay withholds a hop's credit only while a
+ * later hop is over budget. Every wait therefore ends at a member that does not wait.
  */
 final class ShuffleRound {
     private static final int GATHER_HOP = 0;

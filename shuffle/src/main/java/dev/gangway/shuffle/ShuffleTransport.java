@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The connections of one data loop to the others. All jobs, rounds and attempts share them. */
 public final class ShuffleTransport {
-    /** A connection that was silent for this long may be in TCP backoff, or lead to a host that has restarted. All connections are silent while a failure is detected, which takes up to 3 s. */
+    /**
+     * A connection that was silent for this long may be in TCP backoff, or lead to a host that has restarted. All
+     * connections are silent while a failure is detected, which takes up to 3 s.
+     */
     private static final long STALE_CONNECTION_NS = TimeUnit.SECONDS.toNanos(4);
 
     private static final int MAX_ADDRESS_BYTES = 512;

@@ -63,7 +63,9 @@ final class JobHost {
         }
     }
 
-    /** Frees one standby copy, of the last stage first: only missing ids stall the whole group. False if there is none. */
+    /**
+     * Frees one standby copy, of the last stage first: only missing ids stall the whole group. False if there is none.
+     */
     boolean dropStandbyCopy() {
         for (int index = standbyIds.size() - 1; index >= 0; index--) {
             KeyGroupId id = standbyIds.get(index);

@@ -28,8 +28,8 @@ final class Standbys implements CopyFollower.Policy {
     private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
     /**
-     * What a member indexes or counts for one stage in about 300 ms after the failure of one owner. Copies that stay below
-     * it only store their entries; see journal/standby-state.md.
+     * What a member indexes or counts for one stage in about 300 ms after the failure of one owner. Copies that stay
+     * below it only store their entries; see journal/standby-state.md.
      */
     private static final long MAX_PROMOTED_ID_BYTES = 96 << 20;
 

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A worker process. Its control loop holds the coordinator session and passes commands to the data loops, which share
- * nothing with it or with each other. Heartbeats come from the control loop, so a busy data loop is not taken for a dead
- * worker; a data loop that stops answering is reported as stalled.
+ * nothing with it or with each other. Heartbeats come from the control loop, so a busy data loop is not taken for a
+ * dead worker; a data loop that stops answering is reported as stalled.
  */
 public final class Worker implements CoordinatorSession.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -198,7 +198,9 @@ public final class Worker implements CoordinatorSession.Listener {
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.runOnMember(jobId, action)));
     }
 
-    /** Runs {@code continuation} on the control loop when {@code action} has signalled completion on every data loop. */
+    /**
+     * Runs {@code continuation} on the control loop when {@code action} has signalled completion on every data loop.
+     */
     private void runOnDataLoops(BiConsumer<DataLoop, Runnable> action, Runnable continuation) {
         int[] remainingCount = {dataLoops.size()};
         Runnable completion = () -> loop.executeTask(() -> {

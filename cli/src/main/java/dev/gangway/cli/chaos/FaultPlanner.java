@@ -8,8 +8,9 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * Derives rounds of faults from a seed. A round begins on a healthy cluster, and stays within what the cluster tolerates:
- * any nodes may stop, but at most one log node and one coordinator lose data. A node's faults do not overlap.
+ * Derives rounds of faults from a seed. A round begins on a healthy cluster, and stays within what the cluster
+ * tolerates: any nodes may stop, but at most one log node and one coordinator lose data. A node's faults do not
+ * overlap.
  */
 final class FaultPlanner {
     private static final int MIN_OUTAGE_MS = 100;

@@ -20,7 +20,9 @@ record RecoveryMonitor(AdminClient client, FaultInjector injector) {
     /** Status is built from periodic reports, so a shorter healthy interval could predate a node's restart. */
     private static final Duration MIN_HEALTHY_DURATION = Duration.ofSeconds(1);
 
-    /** Returns once the cluster has been healthy for a while, and the job has committed all that was due at the call. */
+    /**
+     * Returns once the cluster has been healthy for a while, and the job has committed all that was due at the call.
+     */
     void waitUntilRecovered() {
         long startMs = System.currentTimeMillis();
         var lastProblem = new Object() {

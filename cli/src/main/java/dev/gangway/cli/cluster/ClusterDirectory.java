@@ -20,8 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a local cluster: {@code cluster.json}, {@code bootstrap-servers} for scripts, and for each node {@code config/ID.yaml}, {@code logs/ID.log} and
- * {@code data/ID/}. The cluster uses TLS if {@code tls/} exists.
+ * The files of a local cluster: {@code cluster.json}, {@code bootstrap-servers} for scripts, and for each node
+ * {@code config/ID.yaml}, {@code logs/ID.log} and {@code data/ID/}. The cluster uses TLS if {@code tls/} exists.
  */
 final class ClusterDirectory {
     private static final int FORMAT_VERSION = 1;

@@ -30,7 +30,9 @@ public record ClusterLayout(ClusterSettings settings) {
 
     private static final int MAX_PORT_SEARCH_ATTEMPTS = 100;
     private static final int MIN_TEMPORARY_BASE_PORT = 30000;
-    /** From here Linux allocates the ports of outgoing connections, which could take a port before its node binds it. */
+    /**
+     * From here Linux allocates the ports of outgoing connections, which could take a port before its node binds it.
+     */
     private static final int FIRST_EPHEMERAL_PORT = 32768;
 
     private static final int FIRST_LOG_PORT_OFFSET = 30;

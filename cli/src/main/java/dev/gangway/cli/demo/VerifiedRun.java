@@ -27,8 +27,8 @@ import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.FileUtils;
 
 /**
- * A temporary cluster that runs the example job under {@code load}, while {@code verify} checks it. Closing it stops its
- * processes and deletes its files.
+ * A temporary cluster that runs the example job under {@code load}, while {@code verify} checks it. Closing it stops
+ * its processes and deletes its files.
  */
 public final class VerifiedRun implements AutoCloseable {
     private static final int PARALLELISM = 4;

@@ -40,7 +40,10 @@ public final class NodeAssembly {
 
     private static final int MAX_LOG_IO_THREADS = 4;
 
-    /** About two seconds of a node's share of 2M events/s. A reader that is further behind needs a system call per batch. */
+    /**
+     * About two seconds of a node's share of 2M events/s. A reader that is further behind needs a system call per
+     * batch.
+     */
     private static final long MAX_LOG_CACHE_BYTES = 256 << 20;
 
     private final NodeConfig config;

@@ -14,7 +14,9 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Validates the commands that change a node, and adds them to a transaction. A refusal is an {@link AdminException}. */
+/**
+ * Validates the commands that change a node, and adds them to a transaction. A refusal is an {@link AdminException}.
+ */
 final class NodeOperations {
     private final Membership membership;
     private final CoordinatorGroup coordinators;

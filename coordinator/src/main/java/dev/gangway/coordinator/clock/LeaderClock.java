@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The time and the timers of one leader term. Timers do not run after {@link #stop}.
  *
- * <p>{@link #getTimeMs} counts only time in which the event loop ran. A pause of this process therefore never looks like
- * the silence or stall of another node.
+ * <p>{@link #getTimeMs} counts only time in which the event loop ran. A pause of this process therefore never looks
+ * like the silence or stall of another node.
  */
 public final class LeaderClock {
     public static final long TICK_MS = 50;

@@ -11,7 +11,9 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** A small file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload. */
+/**
+ * A small file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload.
+ */
 final class ChecksummedFile {
     /** The version of the whole data directory, Ratis's segments included. Version 2 may hold metadata of version 2. */
     static final int FORMAT_VERSION = 2;

@@ -197,7 +197,10 @@ final class Incarnation implements AutoCloseable {
                 new SetConfigurationRequest(clientId, server.getId(), getGroupId(), nextCallId++, arguments));
     }
 
-    /** Without {@code newLeaderPeerId} the leader only steps down, which Ratis permits during a configuration change too. */
+    /**
+     * Without {@code newLeaderPeerId} the leader only steps down, which Ratis permits during a configuration change
+     * too.
+     */
     CompletableFuture<RaftClientReply> transferLeadership(@Nullable String newLeaderPeerId) throws IOException {
         return server.transferLeadershipAsync(new TransferLeadershipRequest(
                 clientId,

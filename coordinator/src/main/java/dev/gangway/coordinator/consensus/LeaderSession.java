@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
 /**
  * A period within one Raft term in which the state machine may propose commands.
  *
- * <p>It begins with an empty command, whose commit shows that every earlier entry has been applied. It ends at the first
- * proposal that fails, and no later proposal enters the log. So the applied commands are always a prefix of the proposed
- * ones. Ratis can reject a proposal and stay leader, as during a failed leadership transfer; a new session then follows.
+ * <p>It begins with an empty command, whose commit shows that every earlier entry has been applied. It ends at the
+ * first proposal that fails, and no later proposal enters the log. So the applied commands are always a prefix of the
+ * proposed ones. Ratis can reject a proposal and stay leader, as during a failed leadership transfer; a new session
+ * then follows.
  */
 final class LeaderSession {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
@@ -32,7 +33,9 @@ final class LeaderSession {
     private final StateMachineRelay relay;
     private final long term;
 
-    /** A submission blocks until Ratis has queued the entry, which may wait for the disk. One thread keeps the order. */
+    /**
+     * A submission blocks until Ratis has queued the entry, which may wait for the disk. One thread keeps the order.
+     */
     private final ExecutorService proposerThread = new ThreadPoolExecutor(
             1,
             1,

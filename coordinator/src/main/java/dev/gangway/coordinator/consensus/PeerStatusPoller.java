@@ -50,7 +50,10 @@ final class PeerStatusPoller implements AutoCloseable {
         channels.forEach((nodeId, channel) -> watchConnection(nodeId, channel));
     }
 
-    /** Polls as soon as a connection closes, which is how the end of the leader's process is noticed. It polls only that replica: an election needs answers of the others to later requests, which an outstanding one would delay. */
+    /**
+     * Polls as soon as a connection closes, which is how the end of the leader's process is noticed. It polls only that
+     * replica: an election needs answers of the others to later requests, which an outstanding one would delay.
+     */
     private void watchConnection(String nodeId, ManagedChannel channel) {
         ConnectivityState state = channel.getState(false);
         if (state != ConnectivityState.SHUTDOWN) {

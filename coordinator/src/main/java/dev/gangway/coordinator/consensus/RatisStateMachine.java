@@ -81,7 +81,9 @@ final class RatisStateMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
-    /** Ratis calls this on its log writer's thread before each flush, and acknowledges no entry until it has completed. */
+    /**
+     * Ratis calls this on its log writer's thread before each flush, and acknowledges no entry until it has completed.
+     */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
         try {

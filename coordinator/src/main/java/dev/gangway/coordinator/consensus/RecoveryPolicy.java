@@ -19,15 +19,16 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>If a group has a leader, an unused incarnation joins it. The leader copies the log and then replaces the node's
  *       previous peer id by a configuration change.
- *   <li>If all replicas were unused at one instant, no earlier group can commit again. The replica with the most complete
- *       stored log then founds a group of those incarnations, with its whole log as the initial snapshot.
+ *   <li>If all replicas were unused at one instant, no earlier group can commit again. The replica with the most
+ *       complete stored log then founds a group of those incarnations, with its whole log as the initial snapshot.
  *   <li>If all replicas are reachable but there is no leader, each retires its incarnation, which leads to step 2.
  *       Retiring is always safe: it equals a crash and a restart.
  * </ol>
  *
- * <p>A founder may act late on an old instant. Its group then has a live majority only among incarnations that were still
- * unused at the later instant, and those are founders of the later group too. So the two majorities intersect, and at
- * most one of the groups elects a leader. A group that never had a leader has no entry, so step 2 ignores its logs.
+ * <p>A founder may act late on an old instant. Its group then has a live majority only among incarnations that were
+ * still unused at the later instant, and those are founders of the later group too. So the two majorities intersect,
+ * and at most one of the groups elects a leader. A group that never had a leader has no entry, so step 2 ignores its
+ * logs.
  */
 final class RecoveryPolicy {
     /** A replica counts as reachable for this long, which covers the time in which it changes its incarnation. */

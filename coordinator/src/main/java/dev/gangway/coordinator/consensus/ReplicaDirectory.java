@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The data directory of one replica.
  *
- * <p>Layout: {@code generation} holds the format version and the highest generation used, and {@code
- * incarnations/ID/GROUP} is the Ratis storage of one incarnation. An earlier incarnation's storage is kept until a later
- * one is more complete.
+ * <p>Layout: {@code generation} holds the format version and the highest generation used, and
+ * {@code incarnations/ID/GROUP} is the Ratis storage of one incarnation. An earlier incarnation's storage is kept until
+ * a later one is more complete.
  */
 final class ReplicaDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@link Incarnation} after another, and carries out the decisions of {@link RecoveryPolicy} on its own thread. */
+/**
+ * Runs one {@link Incarnation} after another, and carries out the decisions of {@link RecoveryPolicy} on its own
+ * thread.
+ */
 final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final long POLL_INTERVAL_MS = 100;

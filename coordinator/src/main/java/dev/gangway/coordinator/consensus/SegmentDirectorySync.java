@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the segment operations of Ratis durable before an entry that follows them is acknowledged. Ratis syncs only the
- * content of its open segment: not the directory after it creates, renames or deletes a segment, and not a segment that it
- * has truncated. Each of those operations replaces the open segment, so one {@code stat} per flush detects them all.
+ * content of its open segment: not the directory after it creates, renames or deletes a segment, and not a segment that
+ * it has truncated. Each of those operations replaces the open segment, so one {@code stat} per flush detects them all.
  */
 final class SegmentDirectorySync implements AutoCloseable {
     private static final String SEGMENT_PREFIX = "log_";
     private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
 
-    /** {@code channel} keeps the inode allocated, so that a new segment with the same path has another {@code fileKey}. */
+    /**
+     * {@code channel} keeps the inode allocated, so that a new segment with the same path has another {@code fileKey}.
+     */
     private record OpenSegment(Path path, Object fileKey, FileChannel channel) {}
 
     private final Path segmentDirectory;

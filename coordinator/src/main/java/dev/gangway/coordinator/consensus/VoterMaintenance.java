@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a voter does beyond Raft: the leader admits new incarnations and hands over when it cannot commit, and a follower
- * shortens the failover after the leader's process has ended. None of it affects safety.
+ * What a voter does beyond Raft: the leader admits new incarnations and hands over when it cannot commit, and a
+ * follower shortens the failover after the leader's process has ended. None of it affects safety.
  *
  * <p>Thread ownership: the supervisor's thread.
  */
@@ -28,8 +28,8 @@ final class VoterMaintenance {
     private static final long COMMIT_STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
     /**
-     * Ratis applies its staging timeout only while nothing commits. Under load, the admission of an incarnation that has
-     * ended therefore blocks every other, until the leader steps down.
+     * Ratis applies its staging timeout only while nothing commits. Under load, the admission of an incarnation that
+     * has ended therefore blocks every other, until the leader steps down.
      */
     private static final long ADMISSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Send {@code Prepare} to every worker. When all have answered, send {@code Start}.
  *   <li>Send {@code CloseEpoch} at the rate of the {@link EpochPacer}, while the number of uncommitted epochs permits.
- *   <li>When every member has reported an epoch, propose its commit at once. The attempt's first commit also waits until
- *       every shard of the job has replicated the attempt's fence.
+ *   <li>When every member has reported an epoch, propose its commit at once. The attempt's first commit also waits
+ *       until every shard of the job has replicated the attempt's fence.
  * </ol>
  *
  * <p>A new leader creates a driver for the running attempt. Workers repeat their reports when they register, and the

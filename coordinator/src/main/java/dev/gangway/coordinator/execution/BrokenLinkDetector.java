@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a host that cannot exchange frames with another, although both reach the coordinator.
  *
- * <p>If every member that lacks an epoch is responsive and waits for other workers, then those at the earliest shuffle step
- * wait for frames that have been sent.
+ * <p>If every member that lacks an epoch is responsive and waits for other workers, then those at the earliest shuffle
+ * step wait for frames that have been sent.
  */
 final class BrokenLinkDetector {
     /** Progress is sampled at different instants, so only a wait that lasts is evidence. */

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The connections between hosts that broke in consecutive attempts. If those of several workers of one host broke, the host's
- * network is the cause, and excluding its workers one restart at a time would outlast each exclusion.
+ * The connections between hosts that broke in consecutive attempts. If those of several workers of one host broke, the
+ * host's network is the cause, and excluding its workers one restart at a time would outlast each exclusion.
  */
 final class BrokenLinks {
     private final Map<String, Set<String>> workerIdsByHost = new HashMap<>();

@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Chooses the length of epochs. Each epoch costs every member a round of messages, so a larger group gets longer ones, and
- * longer still if its members share one host's cores. When commits take over three times that long, more epochs would only
- * queue, so the interval stretches to keep about three in flight. See journal/epoch-length.md.
+ * Chooses the length of epochs. Each epoch costs every member a round of messages, so a larger group gets longer ones,
+ * and longer still if its members share one host's cores. When commits take over three times that long, more epochs
+ * would only queue, so the interval stretches to keep about three in flight. See journal/epoch-length.md.
  */
 final class EpochPacer {
     private static final int SMALL_GROUP_MEMBERS = 16;

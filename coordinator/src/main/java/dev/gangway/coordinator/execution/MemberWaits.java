@@ -49,8 +49,8 @@ final class MemberWaits {
     }
 
     /**
-     * The members that wait for workers at the earliest shuffle step of the oldest open epoch. Members at later steps wait
-     * for relays, which only pass the delay on.
+     * The members that wait for workers at the earliest shuffle step of the oldest open epoch. Members at later steps
+     * wait for relays, which only pass the delay on.
      */
     List<MemberProgress> listEarliestWaits() {
         long epoch = driver.getCollector().getCompleteEpoch() + 1;

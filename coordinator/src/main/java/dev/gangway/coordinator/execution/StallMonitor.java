@@ -37,7 +37,9 @@ final class StallMonitor {
     private static final long MAX_OUTLIER_TIMEOUT_MS = 20_000;
     private static final long SLOW_COMMIT_MS = 200;
 
-    /** An attempt begins with a backlog, and its new members with cold code, so that some hosts are briefly saturated. */
+    /**
+     * An attempt begins with a backlog, and its new members with cold code, so that some hosts are briefly saturated.
+     */
     private static final long CATCH_UP_PERIOD_MS = 5_000;
 
     /** Above two consecutive retransmission timeouts of TCP and one epoch. */
@@ -178,8 +180,8 @@ final class StallMonitor {
     }
 
     /**
-     * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker that
-     * then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
+     * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker
+     * that then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
      * the log is overloaded.
      */
     private @Nullable AttemptFailure handleLogWait(List<MemberProgress> waiting, long stallMs) {

@@ -49,8 +49,8 @@ final class JobHistory {
     }
 
     /**
-     * Workers report their counters at their own times, so a difference over the sample interval would be noisy. Rows per
-     * input record, times the input rate, is not.
+     * Workers report their counters at their own times, so a difference over the sample interval would be noisy. Rows
+     * per input record, times the input rate, is not.
      */
     private Map<Integer, Double> computeRowRates(JobStatus job, JobMetrics metrics) {
         Map<Integer, Double> rates = new TreeMap<>();

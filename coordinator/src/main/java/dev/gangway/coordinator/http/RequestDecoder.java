@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the body of one command. The coordinator trusts its types, so a null is accepted only where it is declared. */
+/**
+ * Decodes the body of one command. The coordinator trusts its types, so a null is accepted only where it is declared.
+ */
 final class RequestDecoder {
     private static final ObjectMapper MAPPER = AdminJson.createMapper()
             .enable(

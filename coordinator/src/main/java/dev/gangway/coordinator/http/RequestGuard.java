@@ -14,8 +14,9 @@ import java.util.regex.Pattern;
 /**
  * Refuses requests that a page from another origin can cause, and those that the caller's certificate does not permit.
  *
- * <p>A cross-origin POST carries a foreign {@code Origin}, and cannot be JSON without a preflight, which is never granted.
- * A page that rebinds its own DNS name to this address has the same origin, but sends that name as {@code Host}.
+ * <p>A cross-origin POST carries a foreign {@code Origin}, and cannot be JSON without a preflight, which is never
+ * granted. A page that rebinds its own DNS name to this address has the same origin, but sends that name as
+ * {@code Host}.
  */
 final class RequestGuard {
     private static final Pattern PORT_SUFFIX = Pattern.compile(":[0-9]*$");

@@ -29,7 +29,10 @@ final class DelayHistory {
         return Arrays.stream(listDelaysMs(startMs, 0)).average().orElse(Double.NaN);
     }
 
-    /** The delay that two thirds of the samples after {@code startMs} reach; 0 if the history does not reach back that far. */
+    /**
+     * The delay that two thirds of the samples after {@code startMs} reach; 0 if the history does not reach back that
+     * far.
+     */
     double computeSustainedMs(long startMs) {
         double[] delaysMs = listDelaysMs(startMs, MIN_SUSTAINED_SAMPLE_COUNT);
         if (delaysMs.length == samples.size() || samples.getLast().timeMs() <= startMs) {

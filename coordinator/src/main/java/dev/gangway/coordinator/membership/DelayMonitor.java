@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Compares the delays of each node with those of its peers: the round trip of a probe through its event loop, and for a
  * log node the age of its oldest unfinished write. See journal/slow-nodes.md.
  *
- * <p>A node is <em>slow</em> if a delay has been many times its peers' for seconds, while theirs are short; so a cold or
- * overloaded cluster has no slow node. It <em>lags</em> if a mean delay of the last 15 s is noticeably above its peers',
- * which shows even while it has no work. Work leaves a slow node, and does not return to one that lags.
+ * <p>A node is <em>slow</em> if a delay has been many times its peers' for seconds, while theirs are short; so a cold
+ * or overloaded cluster has no slow node. It <em>lags</em> if a mean delay of the last 15 s is noticeably above its
+ * peers', which shows even while it has no work. Work leaves a slow node, and does not return to one that lags.
  */
 public final class DelayMonitor {
     /** The intervals do not divide the 100 ms period of a CPU quota, so the probes meet all of its phases. */
@@ -29,8 +29,9 @@ public final class DelayMonitor {
     /**
      * One kind of delay, with its limits.
      *
-     * @param periodMs a node is slow if, for two thirds of this period, the delay reaches {@code minSlowMs} and {@code
-     *     slowFactor} times that of the median peer. If that peer reaches {@code minSlowMs} too, the cluster is overloaded
+     * @param periodMs a node is slow if, for two thirds of this period, the delay reaches {@code minSlowMs} and
+     *     {@code slowFactor} times that of the median peer. If that peer reaches {@code minSlowMs} too, the cluster is
+     *     overloaded
      * @param lagMarginMs what a mean may exceed {@link #LAG_FACTOR} times the median peer's by
      */
     private record Signal(

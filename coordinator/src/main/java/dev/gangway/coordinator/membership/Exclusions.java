@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps work away from nodes that keep failing. Each fault adds to a node's score. From a score of {@link #THRESHOLD} the
- * node is excluded, for a time that doubles with each further point, and then for as long as it answers more slowly than
- * its peers. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
+ * Keeps work away from nodes that keep failing. Each fault adds to a node's score. From a score of {@link #THRESHOLD}
+ * the node is excluded, for a time that doubles with each further point, and then for as long as it answers more slowly
+ * than its peers. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
  */
 public final class Exclusions {
     /** The severity of a fault. */
@@ -92,7 +92,10 @@ public final class Exclusions {
         return nodes.stream().filter(node -> isExcluded(node.getNodeId())).count();
     }
 
-    /** The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the limit. */
+    /**
+     * The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the
+     * limit.
+     */
     public boolean mayExcludeSlowNode(Collection<? extends Session> peers) {
         return countExcluded(peers) < Math.max(1, peers.size() / 4);
     }

@@ -12,10 +12,10 @@ import java.util.TreeMap;
 /**
  * Decides when silence is a failure.
  *
- * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a lightly loaded cluster. It grows with the longest recent gap between the
- * messages of a node that stayed alive: on the same host, or on a quarter of all hosts, so that one slow host does not
- * delay detection on the others. It also grows with this process's own pauses. A node that has just begun to work is
- * compiling, like the others on its host, and gets a longer timeout.
+ * <p>The timeout is {@link #BASE_TIMEOUT_MS} on a lightly loaded cluster. It grows with the longest recent gap between
+ * the messages of a node that stayed alive: on the same host, or on a quarter of all hosts, so that one slow host does
+ * not delay detection on the others. It also grows with this process's own pauses. A node that has just begun to work
+ * is compiling, like the others on its host, and gets a longer timeout.
  */
 final class FailureDetector {
     static final long BASE_TIMEOUT_MS = 600;
@@ -61,8 +61,8 @@ final class FailureDetector {
     }
 
     /**
-     * Returns the live sessions that have timed out. If there is one, the result includes the sessions that are about to
-     * time out, so that a host or a partition causes one restart rather than one for each node.
+     * Returns the live sessions that have timed out. If there is one, the result includes the sessions that are about
+     * to time out, so that a host or a partition causes one restart rather than one for each node.
      */
     List<Session> findSilentSessions(Collection<Session> sessions) {
         long nowMs = clock.getTimeMs();

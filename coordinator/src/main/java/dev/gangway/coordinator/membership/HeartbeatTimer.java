@@ -3,7 +3,10 @@ package dev.gangway.coordinator.membership;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorSession;
 
-/** Counts the ticks until a session needs a heartbeat. All sessions tick together, so that they share one encoded message. */
+/**
+ * Counts the ticks until a session needs a heartbeat. All sessions tick together, so that they share one encoded
+ * message.
+ */
 final class HeartbeatTimer {
     private static final int TICKS_PER_HEARTBEAT = 2;
     static final long TICK_MS = CoordinatorClient.COORDINATOR_HEARTBEAT_INTERVAL_MS / TICKS_PER_HEARTBEAT;

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Probes the other workers of a host on which one was lost, so that the restart deploys to no worker that is already dead.
- * Otherwise they would be lost one by one: the kernel closes the sockets of a killed process only after it has freed its
- * memory, and a worker that is idle or warming up has a longer silence timeout.
+ * Probes the other workers of a host on which one was lost, so that the restart deploys to no worker that is already
+ * dead. Otherwise they would be lost one by one: the kernel closes the sockets of a killed process only after it has
+ * freed its memory, and a worker that is idle or warming up has a longer silence timeout.
  *
- * <p>A verification ends when every worker has answered or closed its connection, or at a timeout. If none has answered by
- * then, all are lost.
+ * <p>A verification ends when every worker has answered or closed its connection, or at a timeout. If none has answered
+ * by then, all are lost.
  */
 final class HostVerifier {
     /** Once a worker has answered, the host runs, and its busiest workers are not worth a longer stall. */

@@ -19,9 +19,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The nodes that this leader can reach.
  *
- * <p>A node is <em>alive</em>, <em>awaited</em> or lost. An awaited node probably works but has no session: the metadata
- * says that it was in use when this term began, or it closed its connection because this process was paused or slow. Nothing is
- * decided against an awaited node until its grace period ends, so a coordinator failover restarts no group.
+ * <p>A node is <em>alive</em>, <em>awaited</em> or lost. An awaited node probably works but has no session: the
+ * metadata says that it was in use when this term began, or it closed its connection because this process was paused or
+ * slow. Nothing is decided against an awaited node until its grace period ends, so a coordinator failover restarts no
+ * group.
  */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -44,7 +45,9 @@ public final class Membership {
         /** A restart that waited for {@link #isAwaitingWorkers} may proceed. */
         void onHostVerified();
 
-        /** This leader receives messages from too few nodes. Returns whether it has asked another coordinator to lead. */
+        /**
+         * This leader receives messages from too few nodes. Returns whether it has asked another coordinator to lead.
+         */
         boolean onIsolation();
     }
 

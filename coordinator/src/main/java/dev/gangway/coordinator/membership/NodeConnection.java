@@ -14,7 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One accepted connection of a worker or log node. It decodes and validates messages for the current {@link Handler}. */
+/**
+ * One accepted connection of a worker or log node. It decodes and validates messages for the current {@link Handler}.
+ */
 public final class NodeConnection implements Connection.Listener {
     private static final long REGISTRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long CLOSE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);

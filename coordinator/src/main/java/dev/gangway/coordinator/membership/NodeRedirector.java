@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the nodes that are connected to a follower to the active coordinator.
  *
- * <p>An election is probably under way if no leader is known, or if a node returns at once from the known one. Answers are
- * then delayed until another coordinator is active, and if that is this one, the nodes keep their connections. Otherwise
- * every node would poll all coordinators with new connections, which slows the election.
+ * <p>An election is probably under way if no leader is known, or if a node returns at once from the known one. Answers
+ * are then delayed until another coordinator is active, and if that is this one, the nodes keep their connections.
+ * Otherwise every node would poll all coordinators with new connections, which slows the election.
  */
 public final class NodeRedirector {
-    /** About one election. This coordinator may be isolated from the next leader, so the nodes must then try another. */
+    /**
+     * About one election. This coordinator may be isolated from the next leader, so the nodes must then try another.
+     */
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long RETURN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);

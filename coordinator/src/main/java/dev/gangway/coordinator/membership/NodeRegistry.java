@@ -64,7 +64,10 @@ public final class NodeRegistry {
         }
     }
 
-    /** Deletes the records of removed nodes that have stopped and hold nothing, and workers that have been dead for a day. */
+    /**
+     * Deletes the records of removed nodes that have stopped and hold nothing, and workers that have been dead for a
+     * day.
+     */
     private void removeDeadNodes() {
         if (membership.isIncomplete()) {
             return;

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
-/** The session of one node process with this leader. A silent session stays open until its timeout, but is not alive. */
+/**
+ * The session of one node process with this leader. A silent session stays open until its timeout, but is not alive.
+ */
 public abstract sealed class Session permits WorkerSession, LogSession {
     private final NodeConnection connection;
     private final String nodeId;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The metadata as one leader sees it during one term.
  *
  * <p>The leader decides on the <em>proposed</em> state, which includes its commands that are not yet committed, so
- * decisions pipeline and never conflict with each other. It tells nodes and clients only of the <em>committed</em> state.
+ * decisions pipeline and never conflict with each other. It tells nodes and clients only of the <em>committed</em>
+ * state.
  */
 public final class MetadataStore {
     private static final int MAX_PENDING_COMMANDS = 4096;

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class GroupPlanner {
     /** What a placement optimizes. */
     public enum Goal {
-        /** The shortest stall after a failure: nothing moves between survivors, and lost key groups go to their standbys. */
+        /**
+         * The shortest stall after a failure: nothing moves between survivors, and lost key groups go to their
+         * standbys.
+         */
         FAST_RESTORE,
         /** Even load. */
         BALANCE

@@ -32,8 +32,8 @@ final class KeyGroupAssigner {
     }
 
     /**
-     * Gives every member its fair share, rounded up or down, and moves as few key groups as that takes. A key group that
-     * moves goes to its standby if that is below its share.
+     * Gives every member its fair share, rounded up or down, and moves as few key groups as that takes. A key group
+     * that moves goes to its standby if that is below its share.
      */
     int[] assignBalanced(int[] standbys) {
         if (unownedCount == owners.length) {
@@ -68,8 +68,8 @@ final class KeyGroupAssigner {
     }
 
     /**
-     * Moves only the key groups that have lost their owner: to their standbys, or else to as many members as possible, so
-     * that they are restored in parallel. After the loss of more than a third of them, balance comes first, since it
+     * Moves only the key groups that have lost their owner: to their standbys, or else to as many members as possible,
+     * so that they are restored in parallel. After the loss of more than a third of them, balance comes first, since it
      * decides whether the survivors have enough memory.
      *
      * @param restoreCounts the key groups that each member restores in all stages; updated

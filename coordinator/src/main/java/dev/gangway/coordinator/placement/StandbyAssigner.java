@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the standby member of each key group of one task group. It is on another host than the owner if the group has
- * one, and else on another worker. The standbys of one worker, and of one host, scatter over as many members as possible,
- * so that a failure adds little load to each.
+ * one, and else on another worker. The standbys of one worker, and of one host, scatter over as many members as
+ * possible, so that a failure adds little load to each.
  */
 final class StandbyAssigner {
     private final int[] workerIndexes;

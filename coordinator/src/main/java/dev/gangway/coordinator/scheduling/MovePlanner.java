@@ -43,7 +43,9 @@ public final class MovePlanner {
     /** Balance is the least urgent reason for a restart, so the recovery from the last one completes first. */
     private static final long BALANCE_DELAY_MS = 15_000;
 
-    /** A loop with tasks loads at a limited rate, and a move without its copies stalls the group for the whole restore. */
+    /**
+     * A loop with tasks loads at a limited rate, and a move without its copies stalls the group for the whole restore.
+     */
     private static final long PRELOAD_TIMEOUT_MS = 600_000;
 
     private static final long ORPHAN_DELAY_MS = 5_000;
@@ -139,7 +141,10 @@ public final class MovePlanner {
         }
     }
 
-    /** The balanced placements that differ from the current ones. Planning delays commits, so equal input is planned once. */
+    /**
+     * The balanced placements that differ from the current ones. Planning delays commits, so equal input is planned
+     * once.
+     */
     private Map<Long, TaskGroup> findTargets(Metadata metadata, PlanInput input) {
         if (!input.equals(plannedInput)) {
             plannedInput = input;

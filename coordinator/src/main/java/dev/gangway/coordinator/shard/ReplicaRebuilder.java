@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds lost, failed and removed replicas on other nodes, and adds replicas to shards that were created with too few.
+ * Rebuilds lost, failed and removed replicas on other nodes, and adds replicas to shards that were created with too
+ * few.
  *
  * <p>A shard changes one replica at a time, and only while it serves and all replicas that stay are healthy in the
  * current leader epoch. So the previous change is complete, and the majorities before and after intersect.

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * log; the rules here only decide availability and balance.
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
- * replica is healthy, stalls, is slow, is drained or is excluded. It returns to its preferred leader once it has been fully
- * replicated for a while, and that node answers as quickly as its peers.
+ * replica is healthy, stalls, is slow, is drained or is excluded. It returns to its preferred leader once it has been
+ * fully replicated for a while, and that node answers as quickly as its peers.
  */
 public final class ShardLeaderSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);

@@ -51,8 +51,8 @@ public final class ShardPlacer {
     }
 
     /**
-     * Chooses a node for one more replica beside {@code replicas}: a live one, on another host if there is one, with the
-     * fewest replicas. Returns null if no node is left.
+     * Chooses a node for one more replica beside {@code replicas}: a live one, on another host if there is one, with
+     * the fewest replicas. Returns null if no node is left.
      */
     static @Nullable LogNodeRecord chooseAdditionalReplica(
             Metadata metadata, List<String> replicas, Predicate<LogNodeRecord> eligible) {

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Runs the production {@link RecoveryPolicy} on a model of Raft, with delayed messages, pauses between a decision and its
- * execution, and crashes. A fixed minority of the nodes may restart with any earlier disk.
+ * Runs the production {@link RecoveryPolicy} on a model of Raft, with delayed messages, pauses between a decision and
+ * its execution, and crashes. A fixed minority of the nodes may restart with any earlier disk.
  */
 final class RecoveryModel {
     /** A stored log. {@code values} includes the initial snapshot. */

@@ -73,7 +73,10 @@ final class TestCluster implements AutoCloseable {
         replicas.remove(nodeId).close();
     }
 
-    /** Reports an incarnation of {@code nodeId} that has joined the group, for 20 status requests. It answers no Raft request. */
+    /**
+     * Reports an incarnation of {@code nodeId} that has joined the group, for 20 status requests. It answers no Raft
+     * request.
+     */
     void runUnresponsiveCandidate(String nodeId) throws IOException, InterruptedException {
         ReplicaStatus status = new ReplicaStatus(
                 PeerIds.createPeerId(nodeId, "unresponsive"),

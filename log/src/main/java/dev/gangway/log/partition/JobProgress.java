@@ -79,7 +79,9 @@ public final class JobProgress {
         return decidedBatches;
     }
 
-    /** Commits the previous attempt up to the base epoch, discards its other batches, and returns the committed ones. */
+    /**
+     * Commits the previous attempt up to the base epoch, discards its other batches, and returns the committed ones.
+     */
     List<StoredBatch> fenceAttempt(ByteBuf body, PartitionTable partitions) {
         attempt = body.readLong();
         List<StoredBatch> decidedBatches = commitEpoch(body.readLong(), partitions);

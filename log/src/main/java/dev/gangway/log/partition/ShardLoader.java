@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Remove everything at or after the limit, newest segment first, and the last segment's index file.
  *   <li>Take each sealed segment from its index summary, and replay the others from their snapshot. Normally that is
  *       only the last one.
- *   <li>Truncate the last segment after its intact entries: a torn write or the stale bytes of a recycled file may follow.
+ *   <li>Truncate the last segment after its intact entries: a torn write or the stale bytes of a recycled file may
+ *       follow.
  *   <li>At any other damaged entry, or a gap, start again with that position as the limit.
  * </ol>
  *

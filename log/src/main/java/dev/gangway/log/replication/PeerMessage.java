@@ -58,9 +58,10 @@ public sealed interface PeerMessage {
      * A node's status.
      *
      * @param availableShardIds the input shards that it leads and that accept producers' batches
-     * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
-     *     link is not taken for an outage
-     * @param absentProducerIds the producers that have not returned to an input shard since it became the leader; sorted
+     * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one
+     *     broken link is not taken for an outage
+     * @param absentProducerIds the producers that have not returned to an input shard since it became the leader;
+     *     sorted
      * @param relayedProducerIds the {@code absentProducerIds} of other nodes; sorted
      */
     record Pong(

@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.Collection;
 
 /**
- * Divides the node's disk between the kinds of shards. Input and output are trimmed to their shares. Changelogs use what
- * their jobs pin. Producers are refused while there is still space for jobs to commit, which is what frees space.
+ * Divides the node's disk between the kinds of shards. Input and output are trimmed to their shares. Changelogs use
+ * what their jobs pin. Producers are refused while there is still space for jobs to commit, which is what frees space.
  */
 final class DiskBudget {
     private static final double INPUT_SHARE = 0.4;

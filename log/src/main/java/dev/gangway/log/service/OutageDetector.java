@@ -10,8 +10,9 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whether producers may be unable to append. A stock producer that waits for one shard fills its buffer and then
- * blocks for all, so the state of every input shard in the cluster counts. A dead node that leads nothing does not.
+ * Decides whether producers may be unable to append. A stock producer that waits for one shard fills its buffer and
+ * then blocks for all, so the state of every input shard in the cluster counts. A dead node that leads nothing does
+ * not.
  */
 final class OutageDetector {
     /** Several ticks, so that scheduling jitter is no outage, and far below a job's producer timeout. */

@@ -19,9 +19,9 @@ public interface PartitionService {
     LogTopology getTopology();
 
     /**
-     * Appends one request's record batches to an input topic, and answers each once a majority has synced it. The caller
-     * has validated structure and checksum, and keeps ownership of the batches, which are not read after the call. The
-     * service checks the sequence number, and sets offset, append time, flags and checksum.
+     * Appends one request's record batches to an input topic, and answers each once a majority has synced it. The
+     * caller has validated structure and checksum, and keeps ownership of the batches, which are not read after the
+     * call. The service checks the sequence number, and sets offset, append time, flags and checksum.
      *
      * @param connectionId identifies the producer if a batch has no producer id
      */
@@ -45,8 +45,8 @@ public interface PartitionService {
     OffsetRange getOffsetRange(int topicId, int partition);
 
     /**
-     * Reads visible batches, from the one that contains {@code offset}. Only the first batch may exceed {@code maxBytes}.
-     * Never waits for new data.
+     * Reads visible batches, from the one that contains {@code offset}. Only the first batch may exceed
+     * {@code maxBytes}. Never waits for new data.
      */
     void readPartition(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback);
 

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One shard on this node: its replica, its topics, and the writer that exists while this node is the elected leader. */
+/**
+ * One shard on this node: its replica, its topics, and the writer that exists while this node is the elected leader.
+ */
 final class Shard {
     private static final long RETENTION_INTERVAL_MS = 200;
 

@@ -88,7 +88,9 @@ public final class ShardFiles {
         return sizeByBase.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** Cancels the callbacks of pending mutations and of an earlier drain, and runs {@code callback} once none is left. */
+    /**
+     * Cancels the callbacks of pending mutations and of an earlier drain, and runs {@code callback} once none is left.
+     */
     public void drainMutations(Runnable callback) {
         generation++;
         drainCallback = callback;

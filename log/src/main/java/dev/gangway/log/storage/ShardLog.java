@@ -15,7 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one replica. One write and sync is in flight at a time; entries that are flushed meanwhile form the next.
+ * The entries of one replica. One write and sync is in flight at a time; entries that are flushed meanwhile form the
+ * next.
  *
  * <p>Invariants: start position <= synced position <= end position. Every entry after the synced position is cached.
  * Every segment begins with a {@link EntryType#SEGMENT_START} entry, and an empty log may begin at any position.

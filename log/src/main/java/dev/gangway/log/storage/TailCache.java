@@ -22,7 +22,9 @@ final class TailCache {
 
     private final ByteBufAllocator allocator;
 
-    /** The chunks and their positions, from {@code firstIndex} to {@code endIndex}. Every read searches the positions. */
+    /**
+     * The chunks and their positions, from {@code firstIndex} to {@code endIndex}. Every read searches the positions.
+     */
     private ByteBuf[] chunks = new ByteBuf[MIN_CHUNK_COUNT];
 
     private long[] positions = new long[MIN_CHUNK_COUNT];

@@ -44,7 +44,9 @@ public record TermHistory(long[] terms, long[] startPositions) {
         return result;
     }
 
-    /** Whether the log's entry at {@code position} has {@code term}. Before the oldest known term, any older one fits. */
+    /**
+     * Whether the log's entry at {@code position} has {@code term}. Before the oldest known term, any older one fits.
+     */
     public boolean hasTermAt(long position, long term) {
         int index = Arrays.binarySearch(startPositions, position);
         int floorIndex = index >= 0 ? index : -index - 2;

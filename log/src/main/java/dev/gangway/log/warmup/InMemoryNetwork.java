@@ -53,7 +53,9 @@ final class InMemoryNetwork implements Network {
         @Nullable
         Listener listener;
 
-        /** A socket yields whole buffers and slices, and code that is compiled for one type is discarded at the other. */
+        /**
+         * A socket yields whole buffers and slices, and code that is compiled for one type is discarded at the other.
+         */
         @Override
         public void sendFrame(ByteBuf frame) {
             ByteBuf copy = allocator.directBuffer(frame.readableBytes()).writeBytes(frame);

@@ -5,7 +5,9 @@ import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateEntry;
 
-/** The retained ids in time order. Each is a {@link StateEntry} whose value is the position of its previous entry, or 0. */
+/**
+ * The retained ids in time order. Each is a {@link StateEntry} whose value is the position of its previous entry, or 0.
+ */
 final class IdLog extends EntryLog {
     static final class Cursor extends EntryCursor {
         private final StateEntry entry = new StateEntry();

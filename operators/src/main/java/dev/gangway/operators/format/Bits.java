@@ -22,7 +22,10 @@ public final class Bits {
         return countHighBits(~word & (word - 1));
     }
 
-    /** Has the high bit of the highest non-zero byte of {@code word} and of each byte below it. Other bits are undefined. */
+    /**
+     * Has the high bit of the highest non-zero byte of {@code word} and of each byte below it. Other bits are
+     * undefined.
+     */
     public static long markSignificantBytes(long word) {
         long marks = ((word & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | word;
         marks |= marks >>> 8;

@@ -49,7 +49,9 @@ public final class ByteReader {
         return Bytes.decodeZigzag(readVarint());
     }
 
-    /** Skips a zigzag length and that many bytes, and returns the offset of the first. Fastest for lengths below 8192. */
+    /**
+     * Skips a zigzag length and that many bytes, and returns the offset of the first. Fastest for lengths below 8192.
+     */
     public int skipPrefixedBytes() {
         int start = position;
         if (limit - start >= 2) {

@@ -23,7 +23,9 @@ public final class ByteWriter {
         length = 0;
     }
 
-    /** Drops the bytes from {@code newLength} on, or keeps those up to it that were written into {@link #getArray()}. */
+    /**
+     * Drops the bytes from {@code newLength} on, or keeps those up to it that were written into {@link #getArray()}.
+     */
     public void truncate(int newLength) {
         length = newLength;
     }

@@ -6,8 +6,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the JSON values of the exceptions topic. An overloaded producer makes every event late, so a late row is short
- * and needs no allocation. Reusable: each call overwrites the row that the previous one returned.
+ * Encodes the JSON values of the exceptions topic. An overloaded producer makes every event late, so a late row is
+ * short and needs no allocation. Reusable: each call overwrites the row that the previous one returned.
  */
 public final class ExceptionRows {
     private static final byte[] LATE_REASON_FIELD = encodeReasonField(Reason.LATE);

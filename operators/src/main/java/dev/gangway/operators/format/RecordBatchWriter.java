@@ -140,7 +140,9 @@ public final class RecordBatchWriter {
         resetBatch();
     }
 
-    /** Reserves space for a record, in a new batch if necessary, and returns its offset. The caller truncates the rest. */
+    /**
+     * Reserves space for a record, in a new batch if necessary, and returns its offset. The caller truncates the rest.
+     */
     private int reserveRecord(int maxValueBytes) {
         int maxBytes = MAX_RECORD_OVERHEAD_BYTES + maxValueBytes;
         if (batch.getLength() + maxBytes > SPLIT_BYTES) {

@@ -2,7 +2,9 @@ package dev.gangway.operators.format;
 
 import dev.gangway.protocol.log.RecordBatches;
 
-/** A reusable cursor over the records of a Kafka record batch. Invalid framing throws {@link MalformedDataException}. */
+/**
+ * A reusable cursor over the records of a Kafka record batch. Invalid framing throws {@link MalformedDataException}.
+ */
 public final class RecordCursor {
     /** The zigzag form of -1. */
     private static final byte NULL_LENGTH = 1;
@@ -48,7 +50,10 @@ public final class RecordCursor {
         }
     }
 
-    /** Handles a valid record without a key, whose fields up to the value's length lie in the 8 bytes after the attributes. */
+    /**
+     * Handles a valid record without a key, whose fields up to the value's length lie in the 8 bytes after the
+     * attributes.
+     */
     private boolean findValueOfKeylessRecord(byte[] array, int start, int end) {
         if (end - start <= Long.BYTES) {
             return false;

@@ -35,7 +35,10 @@ final class HeldBytes {
         return byteCount;
     }
 
-    /** The largest watermark up to {@code to} that releases at most {@code maxBytes}, or the first sample, after {@code from}. */
+    /**
+     * The largest watermark up to {@code to} that releases at most {@code maxBytes}, or the first sample, after
+     * {@code from}.
+     */
     long findLimit(long from, long to, long maxBytes) {
         long byteCount = 0;
         for (Map.Entry<Long, Long> sample : bytesByTime.subMap(from, to).entrySet()) {

@@ -14,7 +14,9 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each record the first class that applies (malformed, future, expired, late, on time), counts it and emits it. */
+/**
+ * Gives each record the first class that applies (malformed, future, expired, late, on time), counts it and emits it.
+ */
 final class RecordClassifier {
     /** A larger value, which only a compressed batch can hold, would not fit an output batch. */
     static final int MAX_VALUE_BYTES = 1 << 20;

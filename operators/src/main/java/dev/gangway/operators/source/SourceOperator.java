@@ -28,7 +28,9 @@ public final class SourceOperator {
                 batchReader, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
     }
 
-    /** The reader drops the records with an effective time below {@code committedWatermark}, and does not count them. */
+    /**
+     * The reader drops the records with an effective time below {@code committedWatermark}, and does not count them.
+     */
     public PartitionReader restoreReader(SourceCheckpoint checkpoint, long committedWatermark) {
         return new PartitionReader(batchReader, PartitionState.restoreState(source, checkpoint, committedWatermark));
     }

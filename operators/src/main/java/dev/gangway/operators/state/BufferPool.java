@@ -59,7 +59,9 @@ final class BufferPool {
         return Integer.SIZE - Integer.numberOfLeadingZeros(byteCount - 1);
     }
 
-    /** G1's regions are powers of two. A large array of such a length would, with its header, take up to twice as much. */
+    /**
+     * G1's regions are powers of two. A large array of such a length would, with its header, take up to twice as much.
+     */
     private static int computeLength(int logLength) {
         return (1 << logLength) - (logLength < MIN_LARGE_LOG_LENGTH ? 0 : MAX_ARRAY_HEADER_BYTES);
     }

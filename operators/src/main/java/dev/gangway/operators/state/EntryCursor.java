@@ -38,7 +38,9 @@ public abstract class EntryCursor {
         return position;
     }
 
-    /** Moves to the first entry at or after {@code target}, which is an entry's position or an earlier tail position. */
+    /**
+     * Moves to the first entry at or after {@code target}, which is an entry's position or an earlier tail position.
+     */
     public final void seekPosition(long target) {
         position = Math.max(target, log.getHeadPosition());
         if (position >= log.getTailPosition()) {

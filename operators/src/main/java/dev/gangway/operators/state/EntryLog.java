@@ -91,7 +91,10 @@ public abstract class EntryLog {
         return lastPage.precedingBytes + lastPage.length - startBytes;
     }
 
-    /** Returns the last page, with space for {@code maxBytes}. The caller encodes an entry and calls {@link #commitEntry}. */
+    /**
+     * Returns the last page, with space for {@code maxBytes}. The caller encodes an entry and calls
+     * {@link #commitEntry}.
+     */
     protected final Page reserveEntry(long time, int maxBytes) {
         Page page = lastPage;
         if (time < page.lastTime) {

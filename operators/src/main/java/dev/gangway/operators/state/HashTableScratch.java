@@ -1,6 +1,9 @@
 package dev.gangway.operators.state;
 
-/** Buffers that all {@link SegmentedHashTable}s of a thread share. Each has at least the requested length, and undefined content. */
+/**
+ * Buffers that all {@link SegmentedHashTable}s of a thread share. Each has at least the requested length, and undefined
+ * content.
+ */
 final class HashTableScratch {
     private static final ThreadLocal<HashTableScratch> CURRENT = ThreadLocal.withInitial(HashTableScratch::new);
 

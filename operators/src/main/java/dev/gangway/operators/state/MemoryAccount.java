@@ -45,7 +45,10 @@ public final class MemoryAccount {
         return usedBytes;
     }
 
-    /** {@code listener} runs within each allocation that leaves more than {@code thresholdBytes}, so it must free nothing. */
+    /**
+     * {@code listener} runs within each allocation that leaves more than {@code thresholdBytes}, so it must free
+     * nothing.
+     */
     public void setThresholdListener(long thresholdBytes, Runnable listener) {
         this.thresholdBytes = thresholdBytes;
         thresholdListener = listener;
@@ -61,7 +64,10 @@ public final class MemoryAccount {
         }
     }
 
-    /** Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two; from 128 KiB on, to slightly less. */
+    /**
+     * Returns an array of undefined content whose length is {@code minBytes} rounded up to a power of two; from 128 KiB
+     * on, to slightly less.
+     */
     public byte[] acquireBuffer(int minBytes) {
         byte[] buffer = pool.acquireBuffer(minBytes);
         addBytes(buffer.length);

@@ -1,6 +1,8 @@
 package dev.gangway.operators.state;
 
-/** The load factors of a {@link SegmentedHashTable}: how large a segment is, and when it is rebuilt, split or shrunk. */
+/**
+ * The load factors of a {@link SegmentedHashTable}: how large a segment is, and when it is rebuilt, split or shrunk.
+ */
 final class SegmentSizing {
     private static final int MIN_SLOT_COUNT = 16;
 

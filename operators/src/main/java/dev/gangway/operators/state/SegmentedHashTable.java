@@ -9,8 +9,8 @@ import java.util.Arrays;
  *
  * <p>The leading bits of a 32-bit hash select a segment through a directory (extendible hashing), and the following
  * bits select the home slot for linear probing. A slot is one long: 29 bits of the hash and a payload, or 0 if it is
- * empty. A subclass either removes a slot, or leaves it dead until its segment is full and is rebuilt. In a steady state
- * a rebuild reuses the segment's array.
+ * empty. A subclass either removes a slot, or leaves it dead until its segment is full and is rebuilt. In a steady
+ * state a rebuild reuses the segment's array.
  *
  * <p>Invariant: every segment has an empty slot, so every probe terminates.
  */
@@ -52,7 +52,9 @@ public abstract class SegmentedHashTable {
     /** Copies the live slots of {@code segment} to {@code liveSlots}, which is as long, and returns their number. */
     protected abstract int collectLiveSlots(long[] segment, long[] liveSlots);
 
-    /** The part of {@code hash} that a slot stores, which all other methods expect. It is never 0, so no used slot is. */
+    /**
+     * The part of {@code hash} that a slot stores, which all other methods expect. It is never 0, so no used slot is.
+     */
     protected static int truncateHash(int hash) {
         int truncated = hash & -HASH_UNIT;
         return truncated == 0 ? HASH_UNIT : truncated;
@@ -288,7 +290,9 @@ public abstract class SegmentedHashTable {
         return segment;
     }
 
-    /** {@code sign} is 1 for a new segment, and -1 for one that is replaced. The shared empty segment counts as 0 slots. */
+    /**
+     * {@code sign} is 1 for a new segment, and -1 for one that is replaced. The shared empty segment counts as 0 slots.
+     */
     private void countSegment(long segmentSlotCount, int sign) {
         long segmentBytes = segmentSlotCount == 0 ? 0 : segmentSlotCount * Long.BYTES + SEGMENT_OVERHEAD_BYTES;
         slotCount += sign * segmentSlotCount;

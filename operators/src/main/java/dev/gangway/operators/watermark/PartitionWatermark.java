@@ -14,7 +14,9 @@ import dev.gangway.protocol.log.LogEvent;
  */
 public interface PartitionWatermark {
     long NO_PRODUCER = -1;
-    /** The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout. */
+    /**
+     * The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout.
+     */
     int STATE_VERSION = 2;
 
     static PartitionWatermark createForSource(JobSpec.Source source) {

@@ -4,8 +4,8 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.SegmentedHashTable;
 
 /**
- * Finds the {@link CountRecords} address of a key, which is the payload of its slot. A record and its slot exist exactly
- * while an entry refers to the record.
+ * Finds the {@link CountRecords} address of a key, which is the payload of its slot. A record and its slot exist
+ * exactly while an entry refers to the record.
  */
 final class KeyIndex extends SegmentedHashTable {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.TreeMap;
 
 /**
- * The record addresses of counted late entries, by the start of their event time's slide. The log is ordered by effective
- * time, but a late event leaves a window by its event time.
+ * The record addresses of counted late entries, by the start of their event time's slide. The log is ordered by
+ * effective time, but a late event leaves a window by its event time.
  */
 final class LateEntryIndex {
     /** A list, its tree node and its boxed key. */
@@ -43,7 +43,9 @@ final class LateEntryIndex {
         list.addresses[list.length++] = address;
     }
 
-    /** Removes the newest entry of {@code eventTime}. A rewind calls it once for each of the log's last late entries. */
+    /**
+     * Removes the newest entry of {@code eventTime}. A rewind calls it once for each of the log's last late entries.
+     */
     void removeLastEntry(long eventTime) {
         AddressList list = listsByEventTime.get(eventTime);
         if (list == null) {
@@ -67,7 +69,10 @@ final class LateEntryIndex {
         return eventTime == null ? EntryCursor.END_TIME : eventTime;
     }
 
-    /** Adds {@code delta} to a count for each entry with an event time in {@code [fromTime, toTime)}; returns their number. */
+    /**
+     * Adds {@code delta} to a count for each entry with an event time in {@code [fromTime, toTime)}; returns their
+     * number.
+     */
     long addToCounts(long fromTime, long toTime, int sizeIndex, int delta) {
         long entryCount = 0;
         for (AddressList list : listsByEventTime.subMap(fromTime, toTime).values()) {

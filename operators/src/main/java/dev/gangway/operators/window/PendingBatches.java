@@ -7,10 +7,11 @@ import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayDeque;
 
 /**
- * Copies of changelog batches whose entries are not in the {@link WindowLog} yet, in time order. A standby keeps a whole
- * window here, so the batches share pooled chunks.
+ * Copies of changelog batches whose entries are not in the {@link WindowLog} yet, in time order. A standby keeps a
+ * whole window here, so the batches share pooled chunks.
  *
- * <p>Layout of a batch in its chunk: the time of its first entry (long), its timestamp (long), its length (int), its bytes.
+ * <p>Layout of a batch in its chunk: the time of its first entry (long), its timestamp (long), its length (int), its
+ * bytes.
  */
 final class PendingBatches {
     private static final int TIMESTAMP_OFFSET = Long.BYTES;

@@ -6,10 +6,10 @@ import java.util.Arrays;
 /**
  * Moves a window end over a key group's entries, forwards or backwards, and updates the counts.
  *
- * <p>Invariant: a key's count for size S is the sum of its entries with an effective time below {@code windowEnd} and an
- * event time of at least {@code windowEnd - S}. One cursor is at the first entry that was not added, and one for each
- * size at the first that has not expired. Those skip late entries, which expire through the {@link LateEntryIndex}.
- * Window ends and sizes are multiples of the slide.
+ * <p>Invariant: a key's count for size S is the sum of its entries with an effective time below {@code windowEnd} and
+ * an event time of at least {@code windowEnd - S}. One cursor is at the first entry that was not added, and one for
+ * each size at the first that has not expired. Those skip late entries, which expire through the
+ * {@link LateEntryIndex}. Window ends and sizes are multiples of the slide.
  */
 final class SlidingWindow {
     private final CountRecords records;
@@ -64,7 +64,9 @@ final class SlidingWindow {
         return work;
     }
 
-    /** False only if all counts are 0. An expired late entry keeps it true until its effective time leaves the window. */
+    /**
+     * False only if all counts are 0. An expired late entry keeps it true until its effective time leaves the window.
+     */
     boolean hasCounts() {
         return expiryCursors[largestSizeIndex].getTime() < windowEnd;
     }

@@ -15,7 +15,10 @@ import dev.gangway.protocol.job.Watermarks;
  * row is due, so its work follows events and rows, not slides.
  */
 public final class WindowKeyGroup implements KeyGroupState {
-    /** Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of {@link #emitRows}. */
+    /**
+     * Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of
+     * {@link #emitRows}.
+     */
     private static final int MAX_DIRECT_BYTES = 16 << 10;
 
     /** Without rows to write, the window end moves in steps of about this size instead of one slide. */
@@ -102,8 +105,9 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /**
-     * The counterpart of {@link #emitRows} for a copy, which writes no rows. With a {@code maxWork} of 0 it counts no stored
-     * batch, but still lets the entries expire that it counted earlier, so that {@link #releaseUndoHistory} frees them.
+     * The counterpart of {@link #emitRows} for a copy, which writes no rows. With a {@code maxWork} of 0 it counts no
+     * stored batch, but still lets the entries expire that it counted earlier, so that {@link #releaseUndoHistory}
+     * frees them.
      */
     public void followAsCopy(long watermark, int maxWork) {
         skipThrough(watermark);
@@ -243,7 +247,9 @@ public final class WindowKeyGroup implements KeyGroupState {
         slidingWindow.resumeCursors();
     }
 
-    /** Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page. */
+    /**
+     * Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page.
+     */
     private void releaseRecords(long endPosition) {
         EntryBatch entries = scratch.batch;
         while (releaseCursor.getPosition() < endPosition) {

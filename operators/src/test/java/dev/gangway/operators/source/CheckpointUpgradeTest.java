@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A regular producer has one delayed batch and then pauses. The rules of state version 1 make the record after the pause
- * late, and those of version 2 do not.
+ * A regular producer has one delayed batch and then pauses. The rules of state version 1 make the record after the
+ * pause late, and those of version 2 do not.
  */
 class CheckpointUpgradeTest {
     private static final long START_MS = 1_800_000_000_000L;
@@ -55,7 +55,9 @@ class CheckpointUpgradeTest {
         assertThat(backlogResult.effectiveTime()).isEqualTo(BACKLOG_EVENT_MS);
     }
 
-    /** With the new rules the timeout would have ended, and the committed record would be emitted again, as a late one. */
+    /**
+     * With the new rules the timeout would have ended, and the committed record would be emitted again, as a late one.
+     */
     @Test
     void replayRestartsFailoverTimeoutAsVersion1Did() {
         long returnMs = START_MS + 60_000;

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Open-loop Kafka producers, modelled by the millisecond: Poisson arrivals, 20 ms of disorder, 5 ms of linger, 1%
- * duplicates up to 30 s old, and three shards. Producer 0 pauses every 5 s and then drains its backlog at three times its rate.
+ * duplicates up to 30 s old, and three shards. Producer 0 pauses every 5 s and then drains its backlog at three times
+ * its rate.
  */
 record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionCount, int producerCount, int pauseMs) {
     private static final int WARM_UP_MS = 4000;

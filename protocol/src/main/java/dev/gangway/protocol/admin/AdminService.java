@@ -16,9 +16,9 @@ public interface AdminService {
 
     /**
      * Reserves all slots and creates the output topics in one step. Completes after the job's first commit. Fails with
-     * {@code REFUSED_FOR_SLOTS} at once, leaving nothing behind; with {@code CONFLICT} if the name or an output topic is
-     * in use; with {@code INVALID} if the input topic does not exist; and with {@code JOB_FAILED} if the job fails, is
-     * canceled or loses its slots before the first commit.
+     * {@code REFUSED_FOR_SLOTS} at once, leaving nothing behind; with {@code CONFLICT} if the name or an output topic
+     * is in use; with {@code INVALID} if the input topic does not exist; and with {@code JOB_FAILED} if the job fails,
+     * is canceled or loses its slots before the first commit.
      */
     CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request);
 
@@ -64,9 +64,9 @@ public interface AdminService {
     CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request);
 
     /**
-     * Drains a worker or log node for good, and rebuilds a log node's replicas elsewhere. Returns its status at once. The
-     * removal is complete when {@link NodeStatus#safeToStop()} is true; the node leaves the cluster status once it is
-     * also stopped.
+     * Drains a worker or log node for good, and rebuilds a log node's replicas elsewhere. Returns its status at once.
+     * The removal is complete when {@link NodeStatus#safeToStop()} is true; the node leaves the cluster status once it
+     * is also stopped.
      */
     CompletableFuture<NodeStatus> removeNode(AdminRequest.ChangeNode request);
 

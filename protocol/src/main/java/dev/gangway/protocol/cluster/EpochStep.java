@@ -1,6 +1,8 @@
 package dev.gangway.protocol.cluster;
 
-/** What a member does with an epoch, in order. A step includes the wait for the members and earlier epochs before it. */
+/**
+ * What a member does with an epoch, in order. A step includes the wait for the members and earlier epochs before it.
+ */
 public enum EpochStep {
     /** From {@code CloseEpoch} until the source has fetched, decoded and sent its barrier. */
     FETCH,

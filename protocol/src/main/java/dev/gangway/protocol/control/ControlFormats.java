@@ -14,7 +14,10 @@ import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
 import dev.gangway.protocol.control.NodeMessage.ProbeReply;
 import dev.gangway.protocol.wire.BinaryFormat;
 
-/** The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new {@link #VERSION}. */
+/**
+ * The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new
+ * {@link #VERSION}.
+ */
 final class ControlFormats {
     static final int VERSION = 2;
 

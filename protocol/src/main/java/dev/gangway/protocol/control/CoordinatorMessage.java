@@ -52,7 +52,9 @@ public sealed interface CoordinatorMessage {
     /** To log nodes, after each commit. */
     record Committed(JobCommit commit) implements CoordinatorMessage {}
 
-    /** Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned. */
+    /**
+     * Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned.
+     */
     record Prepare(Deployment deployment) implements CoordinatorMessage {}
 
     /** Phase two: every worker has prepared. */
@@ -66,7 +68,9 @@ public sealed interface CoordinatorMessage {
         public static final int MAX_UNCOMMITTED_EPOCHS = 4;
     }
 
-    /** Stops the tasks of {@code attempt}, and of older attempts of its job, and frees their state unless it is kept. */
+    /**
+     * Stops the tasks of {@code attempt}, and of older attempts of its job, and frees their state unless it is kept.
+     */
     record Abort(long attempt, boolean keepState) implements CoordinatorMessage {}
 
     /**

@@ -37,7 +37,8 @@ public sealed interface NodeMessage {
     }
 
     /**
-     * Opens a worker's session. The coordinator answers with any newer topology, and repeats what it expects of the worker.
+     * Opens a worker's session. The coordinator answers with any newer topology, and repeats what it expects of the
+     * worker.
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop

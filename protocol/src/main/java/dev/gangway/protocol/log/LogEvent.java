@@ -10,8 +10,9 @@ package dev.gangway.protocol.log;
 public record LogEvent(Kind kind, long timeMs, long sinceMs, long producerId) {
     public enum Kind {
         /**
-         * Producers may have been unable to append, to this shard or to another one: a leader change, a pause, a stalled
-         * disk, an unreachable log node or a refusal for space. Repeated at least every 200 ms while the cause lasts.
+         * Producers may have been unable to append, to this shard or to another one: a leader change, a pause, a
+         * stalled disk, an unreachable log node or a refusal for space. Repeated at least every 200 ms while the cause
+         * lasts.
          */
         OUTAGE,
         /** The producer closed its connection after it had received every acknowledgement. */

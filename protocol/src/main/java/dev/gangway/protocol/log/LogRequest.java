@@ -18,7 +18,8 @@ public sealed interface LogRequest {
      * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record
      * batch for each element of {@code topicIds} and {@code partitions}, in order; a partition may repeat. The log
      * assigns offsets and keeps the batches' timestamps. A leader that has not yet fenced {@code attempt} waits for it.
-     * Each partition's batches must arrive in epoch order. Gets {@code OUT_OF_RANGE} if the shard has lost committed data.
+     * Each partition's batches must arrive in epoch order. Gets {@code OUT_OF_RANGE} if the shard has lost committed
+     * data.
      *
      * @param sequence counts from 0 for each (shard, attempt, memberIndex). A repeated sequence is acknowledged, once
      *     durable, without a second append; one after a gap gets {@code RETRY}
@@ -42,8 +43,8 @@ public sealed interface LogRequest {
     }
 
     /**
-     * Reads partitions of one input shard. It never waits for data, but if the shard's replicated clock is more than a few
-     * milliseconds old, the leader advances it first.
+     * Reads partitions of one input shard. It never waits for data, but if the shard's replicated clock is more than a
+     * few milliseconds old, the leader advances it first.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      */

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes one family of message records.
  *
- * <p>Layout: version (1 byte), type index (1 byte), the record, then an optional raw payload up to the end of the frame. A
- * record without a {@link BinaryFormat} is a length (4 bytes) and CBOR. The type index is the position among the binary
- * formats and then the other types.
+ * <p>Layout: version (1 byte), type index (1 byte), the record, then an optional raw payload up to the end of the
+ * frame. A record without a {@link BinaryFormat} is a length (4 bytes) and CBOR. The type index is the position among
+ * the binary formats and then the other types.
  */
 public final class MessageCodec<M> {
     private static final int HEADER_BYTES = 2;

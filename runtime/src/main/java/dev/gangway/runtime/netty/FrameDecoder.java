@@ -37,7 +37,9 @@ final class FrameDecoder {
         this.capacityListener = capacityListener;
     }
 
-    /** A retained buffer for the next socket read, to be passed to {@link #decodeFrames}; null if any buffer will do. */
+    /**
+     * A retained buffer for the next socket read, to be passed to {@link #decodeFrames}; null if any buffer will do.
+     */
     @Nullable
     ByteBuf retainReadTarget() {
         ByteBuf frame = partialFrame;

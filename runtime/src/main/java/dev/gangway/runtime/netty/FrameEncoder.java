@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects frames for one gathering write. Length prefixes and small frames are copied into shared buffers; large frames
- * are not copied.
+ * Collects frames for one gathering write. Length prefixes and small frames are copied into shared buffers; large
+ * frames are not copied.
  */
 final class FrameEncoder {
     private static final int MAX_COPIED_FRAME_BYTES = 1 << 10;

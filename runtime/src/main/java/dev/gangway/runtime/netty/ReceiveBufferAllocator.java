@@ -6,8 +6,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the buffer of each socket read: the unfinished frame if it is large, otherwise a new buffer whose size follows
- * the recent reads, so that a retained small frame does not keep a large buffer alive.
+ * Chooses the buffer of each socket read: the unfinished frame if it is large, otherwise a new buffer whose size
+ * follows the recent reads, so that a retained small frame does not keep a large buffer alive.
  */
 final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int MAX_READS_PER_POLL = 8;

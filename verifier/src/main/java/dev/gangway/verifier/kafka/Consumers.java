@@ -20,8 +20,8 @@ public interface Consumers {
      *     request timeout on every retry
      * @param maxWaitMs a pending fetch delays that of a resumed partition, so a consumer that pauses partitions needs a
      *     short wait
-     * @param maxPollGapMs added to the request timeout, which also runs while nobody polls. An expired fetch is discarded
-     *     with its connection
+     * @param maxPollGapMs added to the request timeout, which also runs while nobody polls. An expired fetch is
+     *     discarded with its connection
      */
     record FetchLimits(
             int maxPollRecords, int maxPartitionBytes, int maxResponseBytes, int maxWaitMs, int maxPollGapMs) {}

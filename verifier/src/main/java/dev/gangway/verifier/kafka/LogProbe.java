@@ -19,8 +19,8 @@ public final class LogProbe implements AutoCloseable {
     /**
      * The end of the input at one moment.
      *
-     * @param maxEventTimeMs the latest event time of a last record that has not expired. An outage delays records without
-     *     making them late, so their delay does not exclude them
+     * @param maxEventTimeMs the latest event time of a last record that has not expired. An outage delays records
+     *     without making them late, so their delay does not exclude them
      */
     public record InputEnd(Map<TopicPartition, Long> endOffsets, long maxAppendTimeMs, long maxEventTimeMs) {}
 

@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Appends one member's rows and changelog batches, and tells when an epoch is durable. The batches of one epoch and shard
- * share a request. Several epochs may be open, but each partition is written in epoch order.
+ * Appends one member's rows and changelog batches, and tells when an epoch is durable. The batches of one epoch and
+ * shard share a request. Several epochs may be open, but each partition is written in epoch order.
  */
 public final class EpochAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;

@@ -51,8 +51,8 @@ public final class ChangelogFetcher {
     }
 
     /**
-     * Applies every batch that the deployment's base epoch commits. The log reads each response while the previous one is
-     * applied. {@code callback} runs after each response.
+     * Applies every batch that the deployment's base epoch commits. The log reads each response while the previous one
+     * is applied. {@code callback} runs after each response.
      */
     public void restoreReplica(KeyGroupReplica replica, Consumer<Result> callback) {
         restoreAfter(replica, replica.getAppliedThrough(), callback);

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads one
- * key group at a time, and the log reads each response while the previous one is applied. It applies small
- * slices, so that the tasks on its loop keep their latency.
+ * Keeps copies of key groups up to date with their committed changelogs, for a planned move or as standbys. It reads
+ * one key group at a time, and the log reads each response while the previous one is applied. It applies small slices,
+ * so that the tasks on its loop keep their latency.
  */
 public final class CopyFollower {
     private static final long SLICE_NS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -32,7 +32,9 @@ public final class CopyFollower {
     private EventLoop.@Nullable Timer timer;
     private int nextIndex;
 
-    /** What took {@link #SLICE_NS} last time. Most of a slice's work follows its batches, so a clock could not end it. */
+    /**
+     * What took {@link #SLICE_NS} last time. Most of a slice's work follows its batches, so a clock could not end it.
+     */
     private long sliceBytes = MIN_SLICE_BYTES;
 
     /** What distinguishes the kinds of copies. */

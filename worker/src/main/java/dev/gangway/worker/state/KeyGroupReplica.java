@@ -10,8 +10,8 @@ import java.util.List;
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
  *
- * <p>Invariant: the state holds exactly the changelog entries with an effective time below {@code appliedThrough}. Those
- * below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
+ * <p>Invariant: the state holds exactly the changelog entries with an effective time below {@code appliedThrough}.
+ * Those below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
  */
 public abstract class KeyGroupReplica {
     /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
@@ -61,8 +61,9 @@ public abstract class KeyGroupReplica {
     }
 
     /**
-     * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the counts to its
-     * promotion, until it has reached {@code maxStoredBytes}. From then on it indexes the stored ones gradually.
+     * Brings a copy up to date with at least one committed batch. It only stores them, which leaves the index and the
+     * counts to its promotion, until it has reached {@code maxStoredBytes}. From then on it indexes the stored ones
+     * gradually.
      */
     void followBatches(List<byte[]> batches, long maxStoredBytes) {
 
@@ -118,8 +119,9 @@ public abstract class KeyGroupReplica {
     }
 
     /**
-     * Undoes what {@code base} has not committed, for use by {@code attempt}. Only the attempt that committed {@code base}
-     * wrote what it commits; the state of any other attempt returns to the last commit that this replica saw.
+     * Undoes what {@code base} has not committed, for use by {@code attempt}. Only the attempt that committed
+     * {@code base} wrote what it commits; the state of any other attempt returns to the last commit that this replica
+     * saw.
      *
      * @return false if the replica is too old, began too late, or has freed too much, to continue from {@code position}
      */

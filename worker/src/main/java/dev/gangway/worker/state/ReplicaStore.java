@@ -25,8 +25,8 @@ public final class ReplicaStore {
     }
 
     /**
-     * Returns the replicas that {@code memberIndex} owns, each at or behind the deployment's base epoch. It reuses what is
-     * in memory, and drops the rest unless it is in {@code copyIds}.
+     * Returns the replicas that {@code memberIndex} owns, each at or behind the deployment's base epoch. It reuses what
+     * is in memory, and drops the rest unless it is in {@code copyIds}.
      */
     public List<KeyGroupReplica> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
 

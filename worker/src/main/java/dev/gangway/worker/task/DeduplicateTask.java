@@ -94,7 +94,9 @@ final class DeduplicateTask {
                 && (!sendsRecords || context.getShuffle().isWritable(ROUND));
     }
 
-    /** Does one slice of work; requires {@link #isReady}. Returns the barrier of the epoch that it has finished, if any. */
+    /**
+     * Does one slice of work; requires {@link #isReady}. Returns the barrier of the epoch that it has finished, if any.
+     */
     @Nullable
     Barrier runSlice() {
         long watermark = barriers.element().watermark();

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a member's epochs from the source barrier to the commit. An epoch is CLOSED when the job's watermark is known,
- * FINISHED when the operators have written it, REPORTED when the log has synced it, and removed once committed.
+ * Follows a member's epochs from the source barrier to the commit. An epoch is CLOSED when the job's watermark is
+ * known, FINISHED when the operators have written it, REPORTED when the log has synced it, and removed once committed.
  */
 final class EpochTracker {
     private final Deployment deployment;

@@ -7,8 +7,8 @@ import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Switches that make the engine worse on purpose, to measure what a mechanism gains. They are system properties, must be
- * equal on all workers, change no row, and are for benchmarks only.
+ * Switches that make the engine worse on purpose, to measure what a mechanism gains. They are system properties, must
+ * be equal on all workers, change no row, and are for benchmarks only.
  *
  * @param combineCounts {@code gangway.combineCounts=false} sends a hot key's events one by one (journal/hot-keys.md)
  * @param maxCellSize {@code gangway.maxCellSize} overrides the routing; 0 lets the engine choose, and 1 is

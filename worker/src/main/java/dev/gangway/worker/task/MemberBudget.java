@@ -4,7 +4,9 @@ package dev.gangway.worker.task;
 record MemberBudget(long memoryLimitBytes, int memberCount) {
     private static final long MIB = 1 << 20;
 
-    /** The input that one epoch of a backlog releases. A large group takes less per member, as they all wait for each. */
+    /**
+     * The input that one epoch of a backlog releases. A large group takes less per member, as they all wait for each.
+     */
     long computeEpochBytes() {
         return Math.min(memoryLimitBytes / 64, Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount)));
     }

@@ -4,7 +4,9 @@ import dev.gangway.operators.RecordRouter;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
 
-/** Sends each record, in one shuffle round, to the owner of its key group. Exceptions go to the first stage's owners. */
+/**
+ * Sends each record, in one shuffle round, to the owner of its key group. Exceptions go to the first stage's owners.
+ */
 final class ShuffleRouter implements RecordRouter {
     private final Shuffle shuffle;
     private final int round;

@@ -22,7 +22,9 @@ final class SourcePacer {
         this.epochBytes = epochBytes;
     }
 
-    /** The watermark for the member's next barrier. Each partition gets a share in proportion to what it could release. */
+    /**
+     * The watermark for the member's next barrier. Each partition gets a share in proportion to what it could release.
+     */
     long computeBarrierWatermark(long jobWatermark) {
         long totalBytes = sumReleasableBytes(jobWatermark);
         long watermark = Watermarks.MAX;

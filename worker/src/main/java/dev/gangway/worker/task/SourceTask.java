@@ -166,11 +166,11 @@ final class SourceTask {
 
     /** Only valid events advance a backfill's watermark, so a wrong schema would hold the whole partition. */
     private void failForStalledWatermark(InputPartition partition) {
-        context.failPermanently(
-                "partition=" + partition.getIndex()
-                        + " has more malformed, future, expired or late records before offset="
-                        + partition.getReader().getNextOffset() + " than the memory limit permits (" + maxStalledBytes
-                        + " bytes) while its watermark does not advance; check source.format, source.schema, source.event_time and the key fields");
+        context.failPermanently("partition=" + partition.getIndex()
+                + " has more malformed, future, expired or late records before offset="
+                + partition.getReader().getNextOffset() + " than the memory limit permits (" + maxStalledBytes
+                + " bytes) while its watermark does not advance;"
+                + " check source.format, source.schema, source.event_time and the key fields");
     }
 
     private boolean checkBackpressure() {

@@ -14,9 +14,9 @@ import java.util.function.LongSupplier;
 /**
  * Carries one window key group's input to its state, by way of the changelog.
  *
- * <p>An epoch only needs the input to be appended. The state applies each batch at once if it keeps up. If it is slow or
- * still restoring, batches wait in a bounded queue, and those that overflow are read back from the log once committed. So
- * a lagging key group takes bounded memory and delays no other.
+ * <p>An epoch only needs the input to be appended. The state applies each batch at once if it keeps up. If it is slow
+ * or still restoring, batches wait in a bounded queue, and those that overflow are read back from the log once
+ * committed. So a lagging key group takes bounded memory and delays no other.
  */
 final class WindowFeed {
 

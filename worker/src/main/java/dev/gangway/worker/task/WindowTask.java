@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a member's key groups of all window stages.
  *
- * <p>In an epoch each key group appends its input and gets a bounded amount of work for its rows, which is enough unless
- * it is overloaded or restoring. Such a key group continues between epochs, and its rows join whichever epoch is open.
+ * <p>In an epoch each key group appends its input and gets a bounded amount of work for its rows, which is enough
+ * unless it is overloaded or restoring. Such a key group continues between epochs, and its rows join whichever epoch is
+ * open.
  */
 final class WindowTask {
     private static final int EPOCH_WORK = 1 << 16;
@@ -61,7 +62,9 @@ final class WindowTask {
         return !barriers.isEmpty() && context.getAppender().isWritable();
     }
 
-    /** Does one slice of work; requires {@link #isReady}. Returns the barrier of the epoch that it has finished, if any. */
+    /**
+     * Does one slice of work; requires {@link #isReady}. Returns the barrier of the epoch that it has finished, if any.
+     */
     @Nullable
     Barrier runSlice() {
         if (nextPosition < feeds.size()) {

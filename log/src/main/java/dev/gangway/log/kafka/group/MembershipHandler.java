@@ -34,7 +34,9 @@ public final class MembershipHandler {
         this.groups = groups;
     }
 
-    /** The error for a transactional producer is the only one that both Java and librdkafka fail on with its message. */
+    /**
+     * The error for a transactional producer is the only one that both Java and librdkafka fail on with its message.
+     */
     public void handleFindCoordinator(KafkaRequest<FindCoordinatorRequestData> request) {
         FindCoordinatorResponseData response =
                 new FindCoordinatorResponseData().setNodeId(-1).setPort(-1).setErrorMessage(null);
