@@ -58,3 +58,34 @@ The new tests found nothing. No test runs a worker on input offsets above 2^32; 
 No file had a second job. `duplicates` reported almost only runs of the same shape, such as option declarations. Merged: a shard's majority, the TLS listener
 context, and three limits that stood twice. Eight class names stood for two engine classes each, and were made distinct. Two decompressors remain on purpose: the log
 validates with Kafka's own codecs, which proves that a consumer can read the batch, and the worker's allocates nothing per batch.
+
+## Second design review
+
+After the changes for speed and recovery that followed 0.1.0, a model that had written none of them read all of them in the engine's main code, twelve of the largest engine classes, and the manual except its performance pages. It did not read the tests' changes, and found no wrong result. It measured nothing.
+
+| subject | finding | change |
+|---|---|---|
+| method names | about 300 were one word, such as `tick`, `apply` or `accept` | renamed by symbol through the compiler's tree API. Lifecycles, record accessors, and `cancel`, `clear` and the like on timers and buffers remain |
+| second jobs | `LogService` also ran the writes and the upgrade of `node.meta`; `SegmentedHashTable` held its load factors and buffers; `GroupMember` routed records; `Membership` validated registrations; `Session` timed heartbeats | `NodeMetadataStore`, `SegmentSizing`, `HashTableScratch`, `ShuffleRouter`, `RegistrationValidator`, `HeartbeatTimer` |
+| one job | `Replica`, `Leader`, `AttemptDriver`, `ConsumerGroup`, `Metadata`, `SourceTask` and `LogClient` are each one state machine or table | none |
+| repeated logic | none in the engine; the runs that match are declarations and test fixtures | none |
+| dead code | one method had no reference. `PartitionService.appendBatch` and `AdminClient.getCoordinatorStatuses` serve only tests | the first was deleted |
+| experiment switches | the three in `Experiments` are used by benchmarks or the simulation | none |
+| manual | the epoch interval, the standby copies' memory and the upgrade were outdated | compared with the constants, and rewritten |
+
+Two renames were wrong at first:
+
+- `Job.spec()`, `state()` and `committed()`, and `LogNodeRecord.id()`, are derived values of stored records. As `getSpec()` and so on, Jackson would have taken them for
+  properties and written them into the metadata, which compiles. They were changed back before the commit; a method of a stored record must not begin with `get` or `is`.
+- A new name in an inner class hid a method of its outer class. The compiler reported it, because the parameters differed.
+
+### Input files
+
+The example job, its CSV and JSON Lines input, and a log node's and a worker's file were each rewritten in the ways that editors and spreadsheets save them, 181 files in all.
+None was misread silently or crashed. 109 gave the original result; the others are invalid or changed on purpose, and gave a message, a warning or an exception row, except:
+
+| file | before | now |
+|---|---|---|
+| an input that is empty or has only a header | no output, exit code 0 | also a warning |
+| a node's file with a YAML syntax error | the previous line's number, and five lines from the parser | one line with the right number |
+| a node's file that is empty, or has a no-break space after its first colon | a message of Jackson, in one case with a class name | says that the file has no fields |

@@ -21,6 +21,8 @@ final class MetadataCodec {
 
     private static final byte OLDEST_VERSION = 1;
     private static final int HEADER_BYTES = 5;
+
+    /** It also writes every {@code getX} and {@code isX} method, so a stored record must have none. */
     private static final ObjectMapper MAPPER =
             new CBORMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
