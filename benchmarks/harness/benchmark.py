@@ -31,6 +31,7 @@ STATUS_LEAD_S = 2
 RECOUNT_NICENESS = 5
 EVENTS_PER_RECOUNT_THREAD = 125_000
 EVENTS_PER_PRODUCER = 400_000
+EVENTS_PER_LATENCY_CONSUMER = 700_000
 RAMP_FACTOR = 0.25
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
 
@@ -100,6 +101,7 @@ class Benchmark:
         options = self.options
         ready_file = self.report_directory / "latency.ready"
         arguments = ["--warm-up", f"{options.warm_up}s", "--faults-file", self.faults_file, "--ready-file", ready_file]
+        arguments += ["--latency-consumers", options.rate // EVENTS_PER_LATENCY_CONSUMER + 1]
         arguments += ["--drain", f"{options.drain}s"] if options.drain else []
         tools.start_tool("latency", self.create_verify_arguments(tools, "latency") + arguments, LATENCY_JAVA_OPTIONS)
         if options.recount == "live":

@@ -26,7 +26,7 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     private static final long MIN_HUGE_PAGE_HEAP_BYTES = 256 * MIB;
 
     private static final int SERVER_PROCESSOR_COUNT = 4;
-    private static final int CROWDED_WORKERS_PER_CORE = 2;
+    private static final int MAX_WORKERS_PER_CORE = 2;
 
     /** Data loops get half of the cores; the log, the coordinators and the clients need the rest. */
     int countDataLoops() {
@@ -60,7 +60,7 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
         if (heapBytes < MIN_HUGE_PAGE_HEAP_BYTES) {
             options.add("-XX:-UseTransparentHugePages");
         }
-        if (isCrowdedWorker(role)) {
+        if (isOversubscribedWorker(role)) {
             // Saves 12 s of compiler CPU per worker, for half again as much CPU per event; see journal/jvm-options.md.
             options.add("-XX:TieredStopAtLevel=1");
         }
@@ -69,8 +69,8 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
     }
 
     /** Whether workers outnumber the cores so far that their compilers, or they themselves, would starve the log. */
-    boolean isCrowdedWorker(NodeRole role) {
-        return role == NodeRole.WORKER && settings.workerCount() > CROWDED_WORKERS_PER_CORE * host.coreCount();
+    boolean isOversubscribedWorker(NodeRole role) {
+        return role == NodeRole.WORKER && settings.workerCount() > MAX_WORKERS_PER_CORE * host.coreCount();
     }
 
     private long computeWorkerHeapBytes() {

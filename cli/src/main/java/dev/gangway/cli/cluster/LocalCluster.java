@@ -204,7 +204,7 @@ public final class LocalCluster {
         try {
             for (NodeConfig node : stoppedNodes) {
                 startedNodes.add(processes.startProcess(
-                        node, sizing.listJvmOptions(node.role()), sizing.isCrowdedWorker(node.role())));
+                        node, sizing.listJvmOptions(node.role()), sizing.isOversubscribedWorker(node.role())));
             }
         } catch (IOException error) {
             startedNodes.forEach(node -> node.process().destroyForcibly());
