@@ -64,3 +64,50 @@ The figure is the worst P99 lag of the watermark in 40 cases of `TrafficModel`:
 
 Now 30% of the simulated producers send fresh batches again, but without disorder. What remains: a producer that sends single records almost 50 ms apart,
 with disorder, can still lose its activity to such a delay. That was closed later; see [active-producers.md](active-producers.md).
+
+# The check after the speed work
+
+A third check, by a model that had not written the code, read the changes since 0.1.0 and repeated the runs with new seeds. It had 16 shared cores, at a load average
+of 20 to 80, so it says nothing about latency.
+
+## A watermark that was held for too long
+
+Seed 887 failed its liveness check on `b4b59a6`, and passed on the commits around it, whose random draws differ. A producer ended within 40 ms of a move of the input's
+leaders, so no leader recorded its close, and it held the watermark. That is allowed for `failover_timeout`, 45 s. But the leaders moved again after 18 s and after 48 s, as
+shards returned to their preferred nodes, and each move restarted the timeout. Leaders that move at least every 45 s would have stopped the results for ever.
+
+| option | result |
+|---|---|
+| an outage suspends the timeout (chosen) | on `b4b59a6` with this change, the seed's watermark moves 45.5 s after the producer's end. It is the promise as written: no progress while the log is available |
+| only a long outage restarts it | only reasoned about. It would cover a producer that waits 30 s for each of two silent leaders in turn, but a node that keeps failing would still stop the results |
+| the old leader hands over its closed connections | only reasoned about. It covers planned moves alone, and a producer can still end just after one |
+
+The watermark decides which records are late, so a job of 0.1.0 keeps the old rule below the watermark that it had committed.
+
+## Reading
+
+| subject | finding |
+|---|---|
+| recycled segment files | A read was checked against the segment's deletion, but the file can be reused before that completes. It needed a slow read, a slow deletion, and a new batch with the same offset and size at the same position. The read now fails from the start of the deletion; no test reproduces it |
+| one entry per produce request | a request has at most 16 MiB and an entry 62 MiB; a repeated partition starts another entry |
+| evicted producers | After 15 producers had written to 4,096 partitions, an idle kcat producer got a fatal error from 0.1.0. Now all 40,000 of its records are stored once |
+| `SegmentDirectorySync` | Ratis waits for the hook before it advances its flush index, except when it closes a segment. A segment that is created, filled and closed without one flush is therefore synced only with the next entry. That needs two terms in one pass of the write queue; it was left |
+| standby copies, shuffle cells, memory account, exclusions | none. `KeyGroupReplica.undoTo` refuses a copy that has freed what a lagging owner had not emitted |
+| `StandbyCopiesTest`'s new bounds | The ratios are 1.28 and 1.06. The lower bound and the one for short memory are as strict as before. The upper bound of 1.8 was loose, and is now 1.4 |
+
+## Compatibility with 0.1.0
+
+The same commands ran against both releases. The names and types of all JSON fields of the commands and the HTTP API, the metrics and their labels, the help of ten commands and the output of `job run` are
+equal. Of the exception rows only the `detail` of `late` differs, as the changelog says. The stored records only gained fields. 0.1.0 refuses an upgraded directory and changes no file in it.
+
+## Runs
+
+| command | commit | result |
+|---|---|---|
+| `promise-check`, the nine earlier scenarios, seed 9301 | `4be8b6d`, before the fix | no violation |
+| `promise-check upgrade`, seeds 9302 (JSON, integer ids), 9323 and 9311 (Avro, binary and string ids) | `6f55821`, `bbba524` | no violation |
+| `promise-check large-group`, seed 9302 | `6f55821` | no violation |
+| `chaos --faults 80 --seed 9310 --rate 10000` | `bbba524` | 81 faults, `EXACT`, 2,020,090 of 2,020,090 records confirmed, longest catch-up 14 s, 0.09% late |
+| `benchmarks/run`, 150,000 events/s for 200 s with 75 s of topic retention, so that files are recycled; five faults, one of them a kill of two log nodes | `bbba524` | `EXACT` for 30 million events. A first try with 25 s of retention has no verdict: the recount fell further behind than that |
+| `simulation/run-seeds`, 40001 to 40400 and 41001 to 42500 | `6f55821` and shortly after | all passed |
+| `simulation/check-mutations 300` | shortly after `6f55821` | all five detected |
