@@ -6,7 +6,8 @@ One host cannot lose unsynced writes, break one link, or hold five minutes of id
 VMs on shared servers, linked by user-space tunnels. [docs/performance-hosts.md](../docs/performance-hosts.md) has the figures. Unless a
 count is given, each comparison below is one run against one run, on hosts whose speed varied.
 
-No run found a wrong row or a lost record. They found three faults in the engine and four in the verifier.
+No run found a wrong row or a lost record. The first series of runs found three faults in the engine and four in the verifier. The
+[second series](#the-second-series) followed the changes that these led to.
 
 ## A rebuild starved the live traffic
 
@@ -77,3 +78,67 @@ flight would not help, since they add messages (reasoned only). Fewer sequential
 A replaced coordinator got a newer build than the rest of its cluster. Its `EpochPrepared` had one more field under the same message
 version, so once it led, it closed every worker's connection, for 98 s until it was stopped. The output stayed exact. The test was repeated
 with one build. A change to a message needs a new version.
+
+## The second series
+
+Between the series came cells of relays, binary messages, shorter epochs, recycled segments, grouped flushes, standbys that only store entries, the exclusion of slow
+nodes and one restart per failed host. Their gains cannot be separated here, and the hosts differed.
+
+| 150 workers, 2M events/s | first series (`506e282`, 20 log hosts) | second (`a5c92e0`, 18 log hosts) |
+|---|---|---|
+| P50; P99; P99 of the median second, in ms | 267; 2,863; 361 | 210; 648; 302 |
+| P50 of the two shuffles, in ms | 19, 21 | 8, 9 |
+| worker cores; log cores | 21; 35 | 14; 23 |
+| state with standby copies | 44 GiB | 34 GiB |
+| late | 0.0023% | 0.00002% |
+| stall in s: worker killed | 0.36 to 0.99 | 0.43 to 0.87 |
+| worker paused | 1.33 to 2.28 | 1.64 to 2.02 |
+| host killed | 1.88 to 4.80 | 1.22 to 1.59 |
+| host partitioned | 1.93 to 5.08 | 2.07 to 2.58 |
+| coordinator killed | 0.81 to 1.36 | 0.59 to 1.13 |
+| log leader killed; paused | 0.61 to 0.93; 1.32 to 1.76 | 0.66 to 1.14; 1.18 to 3.53 |
+| growing back; drain | 0.36 to 1.25; 0.79 to 1.33 | 0.41 to 0.55; 0.83 to 1.58 |
+| broken link | 7.3 | 3.1 |
+| cold restart | 24 | 19 to 20 |
+| drain time after a pause of 15 s | 13 to 15 | 14 to 17 |
+
+Without standby copies, the first series (`d42f94d`, 1,505M events, exact) had a P50 of 244 ms and a median second's P99 of 336 ms. A program that only sent the grid's
+messages took 120 ms at P50 and 504 ms at P99 on 15 hosts of 8 cores. That was slower than the engine, so it showed the network's noise rather than a floor.
+
+### Trials for latency
+
+Neither trial was recounted.
+
+| trial | result |
+|---|---|
+| `0fb585b`, 12 log hosts, 2 load hosts, 2 latency consumers, fixed epochs of 25 ms, 200 s, with coordinator restarts and probes on the latency host | P50 236 ms, a typical second's P99 about 320 ms. Steps at P50: watermark 89, fetch 9, shuffles 10 and 8, append 35 to 39, consensus 5. One load host used 6.2 of 8 cores |
+| the same with automatic epochs of 41 to 58 ms, by a rule that has since changed | a typical second's P99 about 300 ms |
+| `4be8b6d`, 18 log hosts, 4 load hosts, 4 latency consumers, 150 s | P50 173 ms, P99 272 ms, P99.9 372 ms; a typical second's P99 about 230 ms |
+
+In the first trial, UDP round trips took 3 ms at P50, 9 ms at P90 and 17 to 25 ms at P99, TCP had no timeouts, and a sync took under 1 ms.
+
+**Guess: grouped flushes cost latency where a sync is cheap.** Not shown. The last trial switched the maximum flush interval every 15 s. After the first 45 s, the medians of each period's seconds were:
+
+| maximum | P50 in ms | P99 in ms |
+|---|---|---|
+| 8 ms (kept) | 173, 179, 176, 171 | 220, 253, 220, 225 |
+| none | 174, 179, 168, 164 | 233, 247, 233, 208 |
+
+Replacing the hosts with the most steal helps little, since steal moves: of the hosts that lost over one core in the next run, none had been among the worst of the trial.
+
+### Open findings
+
+| finding | evidence |
+|---|---|
+| healthy log nodes are excluded while a backlog drains | after the pauses of all workers and the last cold restart, three nodes at a time were excluded, most of them with little steal, and by the second time for 320 s. A leader's write delay includes its followers' delay, and one of these nodes had just resumed from a pause. The exclusions during steady load hit hosts that were losing over 2 cores. The four 2-core log nodes of the small cluster were excluded six times in 590 s |
+| pausing all workers moves the coordinator's leadership twice | it receives from fewer than half of the nodes, and so does its successor. This happened in two of three pauses, and ended long before the workers resumed |
+| a coordinator's failure delays the detection of a simultaneous one | with a worker host and a log host partitioned too, detection took 4.5 s of the 5.5 s stall: the new leader waited for their registration |
+| the first commit is the largest phase of most restarts | 190 to 330 ms after a worker's kill, 560 to 790 ms after a host's failure, 360 to 720 ms after a drain |
+| a backlog drains at about twice the input rate | 30M events took 14 to 17 s, where the goal is 10 s. The limit was not traced |
+| one recount ran at 80% of the rate | its host had no steal and used under half of its cores. Eight equal hosts kept up |
+
+### Late records at the start
+
+Small clusters had shown 0.5 to 0.7% late records whose exception rows retention had deleted. A consumer that followed the exceptions topic settled it for one run: all 956,406 had watermarks in the
+load's first 10 s, and none followed from seven partitions and power losses. That run's generator had started 9 s after its `--start-time`, so its first records were older than `producer_timeout`.
+A generator needs about 15 s on two cores before its start time.
