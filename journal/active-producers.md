@@ -119,3 +119,9 @@ watermark is stored in every later checkpoint, and the first epoch of an attempt
 - Purity: between two batches or events the bound only grows with the clock, so it suffices to compute it before each state
   change. `ReplayPropertyTest` checks this with random cuts and restores. It fails if the bound is not computed before an outage,
   or if the time of the last outage is not restored.
+
+## Open: sparse partitions
+
+At 50,000 events/s from four producers into 150 partitions, each producer writes each partition every 12 ms on average, at random. Some of the 600 pairs are always active and in a long gap, so the job's watermark trails the
+clock by 145 ms instead of 75, and P99 is 240 to 267 ms. A reader sees one partition, and cannot tell that gap from a pause. The shard's leader could: the producer has appended to its other partitions meanwhile.
+That needs a new field in the stored batches. Narrowing the leader's flag from 200 to 50 ms would gain an estimated 18 ms, for more late records; it was not built.

@@ -17,10 +17,16 @@ The table suggests that 25 ms would save 30% of the workers' CPU for little late
 
 **Stretching.** With a fixed interval, a host that is short of CPU fills the four permitted epochs, and each row waits behind all of them. So the interval follows half
 the median time from close to commit, up to 60 ms. It was not measured by itself. It also stretches when commits are slow because of the network, as with 150 workers on
-several hosts, where it adds up to 35 ms of waiting and saves only CPU. Telling the two causes apart is open.
+several hosts, where it adds up to 35 ms of waiting and saves only CPU. On 15 hosts the interval then sat at 41 to 58 ms, and a fixed 25 ms left every step's time unchanged.
+
+So the interval now follows a third of the commit time, and the cause is told apart by placement: members that share one host start from a longer interval, 45 ms for 150. There the earlier rule had settled at
+43 ms. A search for the interval with the lowest latency was only reasoned about: on noisy hosts it would wander.
 
 **Clock entries.** A quiet input shard first wrote one every 4 ms while it had readers: 750 syncs a second over its three replicas. Now the first fetch of an epoch
 asks for one. The count follows from the design; the CPU gain was not measured alone.
 
 **Publishing before the commit** was not built. On several hosts, consensus takes 6 ms of a median of about 260, so removing the commit round cannot reach the goal.
 The watermark (88 ms), the append (44) and the two shuffles (40) are the larger steps.
+
+With cells, the last member's append is 35 to 40 ms and consensus 5. Publishing each shard's rows when its own append is durable would save an estimated 30 ms, but each output partition would need its own
+emitted position through restarts, updates and cancellation. Showing rows before the log's `COMMIT` entry is replicated would save about 6 ms. Neither was built or measured.

@@ -36,10 +36,29 @@ All are single runs on 4 cores with one replica. Those marked * shared the host 
 
 With three replicas and eight producers, the log took 1.86M records/s from Kafka's tool; Kafka's run exceeded the time limit and has no figure.
 
-## Why five times and not ten
+## Later runs
 
-Ten times is 2.1M events/s on 4 cores, or 1.9 µs per event for everything. Gangway takes 2.8: 1.8 in the worker, 0.8 in the log and 0.2 in the coordinator.
-A saturated data loop takes 1.5 µs per event, and 8 workers take 2.4 at 3.5M events/s, against a goal of 1.
+Two clusters ran at a time, on separate cores of an otherwise idle VM.
+
+| engine | offered/s | delivered/s | P99 ms | note |
+|---|---|---|---|---|
+| Flink, heap, 20 s checkpoints | 300K | not measurable in 30 s | 27,215 | its cores were saturated; at most 16% less CPU per offered event |
+| Kafka Streams, heap | 90K | 84K | 5,667 | |
+| Gangway, parallelism 4 on 3 loops, a new VM | 1,400K | 1,117K | 5,963 | exact; two more runs exceeded their time limit |
+| the same, epochs of 25 and 40 ms | 1,700K, 2,000K | 640K, 1,157K | 42,879, 22,831 | |
+| Gangway, 3 replicas, a new VM | 800K | 354K | 17,711 | pauses of 2 s in deduplication, probably page faults |
+| 0.1.0, parallelism 3, memory touched before | 1,400K | 1,383K to 1,428K | 3,077, 404, 159 | 1.52 to 1.74 µs in the worker, 0.56 to 0.62 in the log |
+| `87d274b`, alternately with it | 1,400K | 1,383K to 1,387K | 201, 185, 290 | 1.62 to 1.70, and 0.51 to 0.53 |
+| 0.1.0 | 1,100K | 1,089K | 277, 179, 128 | |
+| `87d274b` | 1,100K | 1,089K | 150, 136, 209 | |
+
+Four tasks on three loops give one loop half of the work, so the first comparison's 1.1M was partly that setting's limit. The two changes, parallelism and touched memory, were made together.
+**The worker's CPU per event did not improve over 0.1.0.**
+
+## Why not ten times
+
+Ten times is 2.2M events/s on 4 cores, or 1.85 µs per event for everything. Gangway takes 2.2: 1.6 in the worker, 0.5 in the log and 0.1 in the coordinator. About a third of the operators' time is cache misses
+in the state tables, and no other item has over 7% of the profile.
 
 ## Wrong guesses
 
