@@ -111,3 +111,6 @@ equal. Of the exception rows only the `detail` of `late` differs, as the changel
 | `benchmarks/run`, 150,000 events/s for 200 s with 75 s of topic retention, so that files are recycled; five faults, one of them a kill of two log nodes | `bbba524` | `EXACT` for 30 million events. A first try with 25 s of retention has no verdict: the recount fell further behind than that |
 | `simulation/run-seeds`, 40001 to 40400 and 41001 to 42500 | `6f55821` and shortly after | all passed |
 | `simulation/check-mutations 300` | shortly after `6f55821` | all five detected |
+| `simulation/run-seeds 43001 45500` | `86e2d0b` | all passed |
+| `promise-check`: `large-group`, `multiple-faults`, `stock-timeouts`, `log-failover` (seed 9312), and the other six default scenarios (9314) | `9bdb57a`, `87d274b` | no violation |
+| `promise-check 150-workers`, seed 9313, on all 32 cores: 14,000 events/s and five faults | `87d274b` | no violation in 1.36 million records and 2.46 million rows. 0.9% of the scheduled records were late because their producer had not yet been active |
