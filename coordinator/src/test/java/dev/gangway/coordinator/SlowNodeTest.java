@@ -61,6 +61,25 @@ class SlowNodeTest {
     }
 
     @Test
+    void excludedLeaderIsNotReplacedByANodeThatHasJustResumed() {
+        SimulatedCluster cluster = startJob();
+        cluster.changeNode("log-0", AdminService::drainNode);
+        cluster.changeNode("log-2", AdminService::drainNode);
+        cluster.runForMs(1_000);
+        cluster.getHost("log-3").pauseProcess();
+        cluster.runForMs(3_000);
+        cluster.logNodes.get("log-1").stalledMs = 80;
+        cluster.runForMs(6_000);
+        assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.EXCLUDED);
+        int ledShardCount = cluster.getNode("log-1").ledShardCount();
+
+        cluster.getHost("log-3").resumeProcess();
+        cluster.runForMs(4_000);
+        assertThat(cluster.getNode("log-1").ledShardCount()).isEqualTo(ledShardCount);
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() < ledShardCount, 2);
+    }
+
+    @Test
     void loadThatSlowsEveryLeaderInTurnExcludesOneNode() {
         SimulatedCluster cluster = startJob();
         cluster.logNodes.get("log-1").stalledMs = 80;

@@ -42,6 +42,7 @@ public final class ShardLeaderSupervisor {
     private static final long ELECTION_TIMEOUT_MS = 3_000;
     private static final long MAX_ELECTION_TIMEOUT_MS = 10_000;
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+    private static final long CATCH_UP_PERIOD_MS = 5_000;
     private static final long STABLE_PERIOD_MS = 15_000;
     /** A leader change delays the watermark, so shards that return to their preferred leader do it together. */
     private static final long REBALANCE_INTERVAL_MS = 10_000;
@@ -62,6 +63,7 @@ public final class ShardLeaderSupervisor {
     private final Membership membership;
     private final ShardHealth health;
     private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
+    private final Map<String, Long> lastDownMsByNode = new HashMap<>();
 
     public ShardLeaderSupervisor(LeaderClock clock, MetadataStore store, Membership membership) {
         this.clock = clock;
@@ -81,10 +83,14 @@ public final class ShardLeaderSupervisor {
         List<Change> changes = new ArrayList<>();
         for (LogNodeRecord node : metadata.getLogNodes()) {
             boolean alive = membership.findLiveLogNode(node.id()) != null;
+            if (!alive && !membership.isAwaited(node.id())) {
+                lastDownMsByNode.put(node.id(), clock.getTimeMs());
+            }
             if (alive != node.info().alive() && !membership.isAwaited(node.id())) {
                 changes.add(new Change.PutLogNode(node.withAlive(alive)));
             }
         }
+        lastDownMsByNode.values().removeIf(downMs -> clock.getTimeMs() - downMs >= CATCH_UP_PERIOD_MS);
         shardTimes.keySet().removeIf(shardId -> metadata.findShard(shardId) == null);
         Map<Integer, ShardInfo> shards = new TreeMap<>();
         metadata.getShards().forEach(shard -> shards.put(shard.id(), shard));
@@ -146,7 +152,12 @@ public final class ShardLeaderSupervisor {
             }
             return successors;
         } else if (!isAcceptableLeader(shard.leader()) && health.hasMajorityWithout(shard, shard.leader())) {
-            return listLiveReplicas(shard, healthyFollower.and(replica -> isAcceptableLeader(replica.getNodeId())));
+            boolean drained = store.getProposed().getLogNode(shard.leader()).mode() != NodeMode.ACTIVE;
+            return listLiveReplicas(
+                    shard,
+                    healthyFollower
+                            .and(replica -> isAcceptableLeader(replica.getNodeId()))
+                            .and(replica -> drained || !wasRecentlyDown(replica)));
         }
         return List.of();
     }
@@ -236,6 +247,11 @@ public final class ShardLeaderSupervisor {
     private boolean isAcceptableLeader(String nodeId) {
         return store.getProposed().getLogNode(nodeId).mode() == NodeMode.ACTIVE
                 && !membership.getExclusions().isExcluded(nodeId);
+    }
+
+    /** Such a node may be far behind, and a shard is unavailable while its new leader copies the missing entries. */
+    private boolean wasRecentlyDown(LogSession node) {
+        return lastDownMsByNode.containsKey(node.getNodeId());
     }
 
     private boolean isStalled(ShardInfo shard, String nodeId) {
