@@ -4,8 +4,8 @@
 at 150 workers, and 4.7M at 16. Applying an id takes 160 to 200 ns, so one large key group alone takes most of the second, and its
 12,000 to 30,000 changelog batches are scattered reads that may miss the page cache.
 
-**All figures below are from a 32-core host that other work kept at a load average of 35 to 240**, with the log in tmpfs unless stated.
-They compare options; they are not the engine's floor. Nothing here was run with 16 or 150 workers.
+**Except in the section on 16 workers, all figures below are from a 32-core host that other work kept at a load average of 35 to 240**, with the log in tmpfs unless stated.
+They compare options; they are not the engine's floor.
 
 ## The two designs
 
@@ -42,6 +42,23 @@ Copies cost 13 to 22% more worker CPU and twice the memory, and they are the onl
 
 Standbys are part of the committed placement. Workers do not report whether they hold a copy: a standby without one is as good a receiver as
 any, because standbys are scattered. So there is no message, and nothing that a new coordinator must learn.
+
+## The two designs on 16 workers
+
+Several hosts, 2M events/s, 37M ids per worker, commit `c79a22f`; [docs/performance-hosts.md](../docs/performance-hosts.md#standby-copies-on-16-workers) has the method. One exact run had
+three kills with copies, a restart of all workers without them, and three more kills. So the variants did not alternate.
+
+| | standby copies (default) | restore from the changelog |
+|---|---|---|
+| stall after a worker's kill, in s | 1.20, 0.77, 0.91 | 5.00, 5.37, 3.62 |
+| drain time, in s | 2, 2, none | 9, 8, 5 |
+| state | 33.5 GiB | 22.3 GiB |
+| worker CPU | 6.5 cores, or 3.2 µs per event | 6.4 cores |
+
+With copies the restore phase took 26 to 58 ms, and the first commit 360 to 445 ms. In the fastest kill without them, the ids took 2.1 s and the windows 1.3 s more.
+
+Since standbys only store entries, they cost half as much memory again instead of twice as much, and their CPU no longer shows. The figure without copies comes from samples between its kills, so it
+may include some recovery work. Copies stay the default. On 150 workers, only the variant with copies was measured on this code.
 
 ## The other phases
 

@@ -107,7 +107,7 @@ messages took 120 ms at P50 and 504 ms at P99 on 15 hosts of 8 cores. That was s
 
 ### Trials for latency
 
-Neither trial was recounted.
+No trial was recounted.
 
 | trial | result |
 |---|---|
@@ -124,7 +124,13 @@ In the first trial, UDP round trips took 3 ms at P50, 9 ms at P90 and 17 to 25 m
 | 8 ms (kept) | 173, 179, 176, 171 | 220, 253, 220, 225 |
 | none | 174, 179, 168, 164 | 233, 247, 233, 208 |
 
-Replacing the hosts with the most steal helps little, since steal moves: of the hosts that lost over one core in the next run, none had been among the worst of the trial.
+Replacing the five hosts with the most steal did not help the next run (P99 648 ms), since steal moves and one replacement was as bad. Seven more were replaced before the last run, which had
+little steal, a P50 of 159 ms and a P99 of 245 ms. It is the better of two, and the changes between their commits were not aimed at latency. Its build also had a draft of the rule below, which acts only after an exclusion; there was none.
+
+### A resumed log node led too early
+
+Two of a shard's three replicas were excluded for slowness, and the third was paused for 6 s. It was appointed 11 ms after it resumed, as the only acceptable leader, and the job stalled for 3.5 s more, presumably while
+it copied what it had missed. An excluded leader now stays until its successor has been up for 5 s. A drained leader does not wait. A test reproduces the appointment; the change was not measured on several hosts.
 
 ### Open findings
 
