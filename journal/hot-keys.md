@@ -24,3 +24,14 @@ without combining, and emission cannot stop inside a slide. With a 100 ms slide,
 
 **Not built.** Copies of one hot event id all travel to one key group. A source could drop only those with an equal effective time, since an earlier
 copy may itself be a duplicate whose canonical copy is about to expire. With half of the traffic on one id, P99 did not rise.
+
+## Skew in release 0.1.0
+
+P99 in ms of `suites/hot-keys`, with the log in memory, on a host whose other work varied. The hot partition's 30 to 37% did not recur on a quieter host; no change was aimed at it.
+
+| hot | at 20% | at 50% | without skew |
+|---|---|---|---|
+| merchant | 190 | 184 | 206 |
+| card | 201 | 178 | 206 |
+| event id | 115 | 108 | 102 |
+| input partition | 133 | 140 | 102 |
