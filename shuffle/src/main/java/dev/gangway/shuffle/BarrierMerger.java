@@ -46,6 +46,11 @@ final class BarrierMerger {
         return watermarks[Math.floorMod(completedEpoch, RING_SIZE)];
     }
 
+    /** Whether no sender's barrier of {@code epoch} is missing. */
+    boolean isComplete(long epoch) {
+        return senders.length == 0 || completedEpoch >= epoch;
+    }
+
     /** The senders whose barrier of {@code epoch} has not arrived. */
     int[] listMissingSenders(long epoch) {
         return IntStream.range(0, senders.length)

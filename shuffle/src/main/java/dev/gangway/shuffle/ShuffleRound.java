@@ -79,7 +79,7 @@ final class ShuffleRound {
 
     /** Whether this member has received the barrier of {@code epoch} from every member. */
     boolean hasBarrier(long epoch) {
-        return inbound[SCATTER_HOP].getBarriers().listMissingSenders(epoch).length == 0;
+        return inbound[SCATTER_HOP].getBarriers().isComplete(epoch);
     }
 
     /** The other members that owe credit, or the barrier of {@code epoch} in the earliest incomplete hop. */
@@ -97,7 +97,7 @@ final class ShuffleRound {
 
     int countCompleteHops(long epoch) {
         return (int) Arrays.stream(inbound)
-                .takeWhile(hop -> hop.getBarriers().listMissingSenders(epoch).length == 0)
+                .takeWhile(hop -> hop.getBarriers().isComplete(epoch))
                 .count();
     }
 

@@ -74,10 +74,6 @@ final class DataLoop {
         getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
     }
 
-    void closeEpoch(long jobId, CoordinatorMessage.CloseEpoch close) {
-        runOnMember(jobId, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
-    }
-
     void runOnMember(long jobId, Consumer<GroupMember> action) {
         JobHost host = hostsByJobId.get(jobId);
         GroupMember member = host == null ? null : host.getMember();

@@ -88,8 +88,7 @@ public final class Worker implements CoordinatorSession.Listener {
         if (message instanceof CoordinatorMessage.CloseEpoch close) {
             findAttempt(close.attempt()).ifPresent(held -> {
                 held.settleEpochs(close.committedEpoch());
-                long jobId = held.getJobId();
-                dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.closeEpoch(jobId, close)));
+                runOnMembers(held, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
             });
         } else if (message instanceof CoordinatorMessage.Topology topology) {
             topologyVersion = Math.max(topologyVersion, topology.topology().version());
