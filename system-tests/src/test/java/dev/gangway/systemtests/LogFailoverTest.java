@@ -37,6 +37,9 @@ class LogFailoverTest {
                                 "group.id", "java", "auto.offset.reset", "earliest", "auto.commit.interval.ms", 500));
                 Command kcat = new Command(List.of(
                         "kcat",
+                        // librdkafka counts a restarted node as down until it needs that node again. Without -E, kcat
+                        // therefore exits at the third failure unless a leader has moved back by then.
+                        "-E",
                         "-b",
                         cluster.getClients().bootstrapServers(),
                         "-G",
@@ -59,7 +62,8 @@ class LogFailoverTest {
                                     .forEach(record -> received.add(record.partition() + ":" + record.offset()));
                             return received.size() >= rowCount;
                         });
-                Waiting.waitUntil(() -> kcat.readStdout().lines().count(), lineCount -> lineCount >= rowCount);
+                Waiting.waitUntil(
+                        () -> kcat.requireRunning().readStdout().lines().count(), lineCount -> lineCount >= rowCount);
             };
             try (EventProducer producer = job.createProducer()) {
                 producer.startTraffic(400);

@@ -76,6 +76,14 @@ public final class Command implements AutoCloseable {
         return new Result(arguments, process.exitValue(), readStdout(), Files.readString(stderrFile));
     }
 
+    /** Fails with the process's error output if it has exited. */
+    public Command requireRunning() throws IOException {
+        assertThat(process.isAlive())
+                .as("%s is running; it printed:%n%s", arguments, Files.readString(stderrFile))
+                .isTrue();
+        return this;
+    }
+
     public String readStdout() throws IOException {
         return Files.readString(stdoutFile);
     }
