@@ -11,6 +11,7 @@ import dev.gangway.worker.log.LogClient;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
+import dev.gangway.worker.task.MemberScheduler;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ final class DataLoop {
         this.reports = reports;
         services = new LoopServices(
                 environment.loop(),
+                new MemberScheduler(environment.loop()),
                 new ShuffleTransport(environment, config.loopAddresses().get(loopIndex)),
                 new LogClient(environment),
                 config.experiments(),

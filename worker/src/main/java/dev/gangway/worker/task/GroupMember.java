@@ -35,9 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A job without deduplication, or without windows, has no round 1.
  */
-public final class GroupMember implements TaskContext, Shuffle.Receiver {
-    /** How long tasks run before the loop polls its sockets and the other jobs. */
-    private static final long POLL_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(2);
+public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberScheduler.Schedulable {
 
     /** The unread records of a partition above which the member has a backlog. */
     private static final long MAX_STEADY_LAG = 10_000;
@@ -63,8 +61,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     private final DeduplicateTask deduplicate;
     private final WindowTask windows;
     private final MemberMeter meter;
+    private final MemberScheduler.Registration registration;
     private State state = State.PREPARED;
-    private boolean pollScheduled;
     private long lastProgressNs;
     private long committedWatermark;
 
@@ -109,6 +107,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
         deduplicate = new DeduplicateTask(this, changelog, replicas);
         windows = new WindowTask(this, changelog, replicas);
         meter = new MemberMeter(memberIndex, source, deduplicate, windows);
+        registration = services.scheduler().registerMember(this);
     }
 
     public void start() {
@@ -140,6 +139,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     public void close() {
         if (state != State.CLOSED) {
             state = State.CLOSED;
+            registration.cancel();
             shuffle.close();
             appender.close();
             changelog.close();
@@ -153,6 +153,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     }
 
     /** Whether the member restores ids or drains a backlog, and so has no time for standby copies. */
+    @Override
     public boolean isCatchingUp() {
         return deduplicate.isRestoring()
                 || source.getPartitions().stream().anyMatch(partition -> partition.getLag() > MAX_STEADY_LAG);
@@ -267,36 +268,42 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver {
     @Override
     public void schedulePoll() {
         lastProgressNs = services.loop().getNanoTime();
-        if (!pollScheduled) {
-            pollScheduled = true;
-            services.loop().scheduleTask(0, this::pollTasks);
-        }
+        registration.requestQuantum();
     }
 
-    private void pollTasks() {
-        pollScheduled = false;
+    @Override
+    public void scheduleDecoding() {
+        registration.requestQuantum();
+    }
+
+    @Override
+    public boolean runQuantum(long quantumNs) {
         if (state != State.RUNNING) {
-            return;
+            return false;
         }
         epochs.reportEpochs(appender, reports);
         source.resumeBacklog();
         long startNs = services.loop().getNanoTime();
-        long elapsedNs = 0;
+        long nowNs = startNs;
         try {
-            while (elapsedNs < POLL_BUDGET_NS && runSlice()) {
-                elapsedNs = services.loop().getNanoTime() - startNs;
+            while (nowNs - startNs < quantumNs && state == State.RUNNING) {
+                // A barrier, and so the whole group, may be waiting for the input.
+                boolean decoded = source.decodeSlice();
+                if (!decoded && !runOperatorSlice()) {
+                    break;
+                }
+                nowNs = services.loop().getNanoTime();
+                lastProgressNs = decoded ? lastProgressNs : nowNs;
             }
         } catch (StateLimitException error) {
             failPermanently(error.getReason());
         }
-        meter.addBusyTime(elapsedNs);
-        if (elapsedNs >= POLL_BUDGET_NS) {
-            schedulePoll();
-        }
+        meter.addBusyTime(nowNs - startNs);
+        return nowNs - startNs >= quantumNs;
     }
 
     /** The oldest epoch comes first, and lagging key groups get the time that remains. Returns false when idle. */
-    private boolean runSlice() {
+    private boolean runOperatorSlice() {
         if (windows.isReady()) {
             Barrier barrier = windows.runSlice();
             if (barrier != null) {

@@ -39,9 +39,10 @@ final class InputPartition {
         return reader.getWatermark() == Watermarks.MAX;
     }
 
-    void readBatches(LogResponse.InputPartition fetched, ByteBuf batches) {
+    /** {@code batches} are the next of {@code fetched}, and complete up to {@code clockMs}. */
+    void readBatches(LogResponse.InputPartition fetched, ByteBuf batches, long clockMs) {
         long watermark = reader.getWatermark();
-        reader.readBatches(batches, fetched.events(), fetched.clockMs());
+        reader.readBatches(batches, fetched.events(), clockMs);
         stalledBytes = reader.getWatermark() == watermark
                 ? reader.getBytesAfter(watermark) - reader.getBytesAfter(watermark + 1)
                 : 0;

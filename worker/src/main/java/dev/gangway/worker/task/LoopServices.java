@@ -7,7 +7,12 @@ import dev.gangway.worker.log.LogClient;
 
 /** What one data loop provides to the members of all jobs. */
 public record LoopServices(
-        EventLoop loop, ShuffleTransport transport, LogClient log, Experiments experiments, MemoryAccount memory) {
+        EventLoop loop,
+        MemberScheduler scheduler,
+        ShuffleTransport transport,
+        LogClient log,
+        Experiments experiments,
+        MemoryAccount memory) {
     public long memoryLimitBytes() {
         return memory.getLimitBytes();
     }

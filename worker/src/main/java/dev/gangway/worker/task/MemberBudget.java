@@ -11,6 +11,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.min(memoryLimitBytes / 64, Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount)));
     }
 
+    /** The fetched input that is decoded without interruption. The largest takes a few hundred microseconds. */
+    int computeDecodeSliceBytes() {
+        return (int) Math.max(1, Math.min(computeEpochBytes() / 16, 64 << 10));
+    }
+
     /** The input that one lagging window key group keeps in memory. */
     long computeKeyGroupQueueBytes() {
         return Math.min(memoryLimitBytes / 256, MIB);

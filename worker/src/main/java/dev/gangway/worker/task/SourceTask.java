@@ -12,10 +12,10 @@ import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -44,8 +44,13 @@ final class SourceTask {
     private final SourceOperator operator;
     private final List<InputPartition> partitions = new ArrayList<>();
     private final List<ShardFetcher> fetchers = new ArrayList<>();
+
+    /** The responses that are not fully decoded, oldest first; at most one per shard. */
+    private final ArrayDeque<PendingInput> pendingInputs = new ArrayDeque<>();
+
     private final SourcePacer pacer;
     private final long maxStalledBytes;
+    private final int decodeSliceBytes;
     private EventLoop.@Nullable Timer fetchTimer;
     private long closedEpoch;
     private Barrier sentBarrier;
@@ -53,6 +58,9 @@ final class SourceTask {
     private long backpressureStartNs;
     private long backpressureNs;
     private boolean backpressured;
+    private boolean closed;
+
+    private record PendingInput(ShardFetcher fetcher, FetchedInput input) {}
 
     SourceTask(TaskContext context, EpochStopwatch stopwatch, MemberBudget budget) {
         this.stopwatch = stopwatch;
@@ -63,6 +71,7 @@ final class SourceTask {
         operator = new SourceOperator(deployment.spec(), router);
         pacer = new SourcePacer(partitions, budget.computeEpochBytes());
         maxStalledBytes = budget.computeStalledInputBytes();
+        decodeSliceBytes = budget.computeDecodeSliceBytes();
         closedEpoch = deployment.base().epoch();
         jobWatermark = deployment.base().watermark();
         sentBarrier = new Barrier(closedEpoch, jobWatermark);
@@ -115,6 +124,15 @@ final class SourceTask {
         fetchers.forEach(ShardFetcher::fetchBacklog);
     }
 
+    /** Decodes one slice of the fetched input. Returns false if there is none. */
+    boolean decodeSlice() {
+        PendingInput pending = pendingInputs.poll();
+        if (pending != null && pending.fetcher().decodeSlice(pending.input())) {
+            pendingInputs.addFirst(pending);
+        }
+        return pending != null;
+    }
+
     long getClosedEpoch() {
         return closedEpoch;
     }
@@ -136,7 +154,10 @@ final class SourceTask {
     }
 
     void close() {
+        closed = true;
         log.cancelRequests(this);
+        pendingInputs.forEach(pending -> pending.input().release());
+        pendingInputs.clear();
         if (fetchTimer != null) {
             fetchTimer.cancel();
         }
@@ -230,6 +251,7 @@ final class SourceTask {
                                     operator.startReader(
                                             indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i])));
                         }
+                        finishRequest();
                     });
         }
 
@@ -259,13 +281,24 @@ final class SourceTask {
             partitions.add(partition);
         }
 
+        /** A response of one slice, as in a steady state, does not wait for the scheduler. */
         private void readInput(LogResponse response, ByteBuf payload) {
-            hasBacklog = false;
-            for (LogResponse.InputPartition fetched : ((LogResponse.Input) response).partitions()) {
-                InputPartition partition = Objects.requireNonNull(partitionsByIndex.get(fetched.partition()));
-                partition.readBatches(fetched, payload.readSlice(fetched.byteCount()));
-                hasBacklog |= partition.getLag() > 0;
+            FetchedInput input = new FetchedInput((LogResponse.Input) response, payload, partitionsByIndex);
+            if (decodeSlice(input)) {
+                pendingInputs.add(new PendingInput(this, input));
+                context.scheduleDecoding();
             }
+        }
+
+        /** Returns true if more of {@code input} remains, and otherwise releases it. A record may end the attempt. */
+        boolean decodeSlice(FetchedInput input) {
+            if (!input.decodeSlice(decodeSliceBytes) && !closed) {
+                return true;
+            }
+            input.release();
+            hasBacklog = input.hasBacklog();
+            finishRequest();
+            return false;
         }
 
         private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
@@ -274,20 +307,24 @@ final class SourceTask {
                 if (response instanceof LogResponse.Failure failure) {
                     context.failPermanently("the log no longer has input of topic="
                             + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
-                    return;
+                } else {
+                    callback.onResponse(response, payload);
                 }
-                callback.onResponse(response, payload);
-                for (InputPartition partition : partitionsByIndex.values()) {
-                    if (partition.getStalledBytes() > maxStalledBytes) {
-                        failForStalledWatermark(partition);
-                        return;
-                    }
+            });
+        }
+
+        private void finishRequest() {
+            for (InputPartition partition : partitionsByIndex.values()) {
+                if (partition.getStalledBytes() > maxStalledBytes) {
+                    failForStalledWatermark(partition);
                 }
+            }
+            if (!closed) {
                 fetching = false;
                 awaitedByBarrier = false;
                 sendBarriers();
                 fetchBacklog();
-            });
+            }
         }
     }
 }

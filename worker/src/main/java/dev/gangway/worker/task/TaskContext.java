@@ -24,6 +24,9 @@ interface TaskContext {
     /** Reports progress, and has the tasks polled soon. */
     void schedulePoll();
 
+    /** Has the tasks polled soon. New input is no progress of an epoch. */
+    void scheduleDecoding();
+
     /** Tells the coordinator that the retained ids are restored. */
     void reportRestored();
 

@@ -79,7 +79,12 @@ final class PipelinedShuffleTest {
                         SHARD_ID, TopicKind.INPUT, 0, List.of("log"), "log", 1, 1, List.of(), List.of()))));
         Deployment deployment = buildDeployment();
         LoopServices services = new LoopServices(
-                environment.loop(), transport, log, Experiments.NONE, MemoryAccount.createRoot(1 << 28));
+                environment.loop(),
+                new MemberScheduler(environment.loop()),
+                transport,
+                log,
+                Experiments.NONE,
+                MemoryAccount.createRoot(1 << 28));
         return new GroupMember(
                 services,
                 deployment,

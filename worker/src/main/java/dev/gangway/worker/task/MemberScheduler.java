@@ -1,0 +1,115 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a data loop's time among the members of its jobs, by weighted fair queueing. The runnable member with the
+ * least virtual time runs for one quantum, and then the loop polls its sockets. A member that uses less than its share
+ * therefore waits for one quantum at most, and no time stays unused. See journal/job-isolation.md.
+ */
+public final class MemberScheduler {
+    static final long EXCLUSIVE_QUANTUM_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    /** An epoch waits for another job's quantum at each of its steps, so a shared loop has shorter ones. */
+    static final long SHARED_QUANTUM_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /** The virtual time of a member with a backlog advances this many times faster, so it gets at least a fifth. */
+    static final int BACKLOG_COST_FACTOR = 4;
+
+    /** How far a member that was idle may be behind the others. It bounds how long that member can exclude them. */
+    static final long MAX_IDLE_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
+    private final List<Registration> registrations = new ArrayList<>();
+    private long virtualClockNs;
+    private boolean quantumScheduled;
+
+    /** The work of one member. */
+    interface Schedulable {
+        /** Works for about {@code quantumNs} at most. Returns whether work may remain. */
+        boolean runQuantum(long quantumNs);
+
+        boolean isCatchingUp();
+    }
+
+    public MemberScheduler(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    Registration registerMember(Schedulable member) {
+        Registration registration = new Registration(member);
+        registrations.add(registration);
+        return registration;
+    }
+
+    /** Whether several jobs have a member on the loop. */
+    boolean isShared() {
+        return registrations.size() > 1;
+    }
+
+    private void scheduleQuantum() {
+        if (!quantumScheduled) {
+            quantumScheduled = true;
+            loop.scheduleTask(0, this::runNextQuantum);
+        }
+    }
+
+    private void runNextQuantum() {
+        quantumScheduled = false;
+        Registration next = findNextMember();
+        if (next != null) {
+            virtualClockNs = Math.max(virtualClockNs, next.virtualTimeNs);
+            next.runQuantum();
+        }
+        if (findNextMember() != null) {
+            scheduleQuantum();
+        }
+    }
+
+    private @Nullable Registration findNextMember() {
+        Registration next = null;
+        for (Registration candidate : registrations) {
+            if (candidate.runnable && (next == null || candidate.virtualTimeNs < next.virtualTimeNs)) {
+                next = candidate;
+            }
+        }
+        return next;
+    }
+
+    /** One member's entry in the scheduler. */
+    final class Registration {
+        private final Schedulable member;
+        private long virtualTimeNs;
+        private boolean runnable;
+
+        private Registration(Schedulable member) {
+            this.member = member;
+        }
+
+        /** The member gets quanta until it reports that no work remains. */
+        void requestQuantum() {
+            runnable = true;
+            virtualTimeNs = Math.max(virtualTimeNs, virtualClockNs - MAX_IDLE_CREDIT_NS);
+            scheduleQuantum();
+        }
+
+        void cancel() {
+            registrations.remove(this);
+        }
+
+        private void runQuantum() {
+            runnable = false;
+            boolean shared = isShared();
+            long startNs = loop.getNanoTime();
+            boolean hasWork = member.runQuantum(shared ? SHARED_QUANTUM_NS : EXCLUSIVE_QUANTUM_NS);
+            runnable |= hasWork;
+            // The minimum cost keeps the order fair under a clock that does not advance during a task.
+            long costNs = Math.max(1, loop.getNanoTime() - startNs);
+            virtualTimeNs += shared && member.isCatchingUp() ? BACKLOG_COST_FACTOR * costNs : costNs;
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.gangway.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.deduplicate.EventRouter;
+import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.source.PartitionReader;
+import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class FetchedInputTest {
+    private static final long START_TIME_MS = 1_700_000_000_000L;
+    private static final long BATCH_INTERVAL_MS = 100;
+    private static final List<Integer> BATCH_COUNTS = List.of(40, 0, 7, 0);
+    private static final JobSpec JOB = new JobSpec(
+            "job",
+            1,
+            1,
+            1,
+            new JobSpec.Source(
+                    "events",
+                    JobSpec.Format.JSON,
+                    null,
+                    "time",
+                    50,
+                    60_000,
+                    2_000,
+                    45_000,
+                    JobSpec.Mode.LIVE,
+                    JobSpec.Source.EARLIEST),
+            new JobSpec.Deduplicate("id", 60_000, null),
+            List.of(),
+            "exceptions");
+
+    private record Result(List<String> records, List<Long> readerPositions, int sliceCount) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 150, 1_000})
+    void slicesGiveTheRecordsAndWatermarksOfAWholeResponse(int sliceBytes) {
+        Result whole = decodeResponse(1 << 20);
+        Result sliced = decodeResponse(sliceBytes);
+
+        assertThat(whole.sliceCount()).isEqualTo(1);
+        assertThat(whole.records()).hasSize(47);
+        assertThat(sliced.sliceCount()).isGreaterThan(3);
+        assertThat(sliced.records()).isEqualTo(whole.records());
+        assertThat(sliced.readerPositions()).isEqualTo(whole.readerPositions());
+    }
+
+    private static Result decodeResponse(int sliceBytes) {
+        List<String> records = new ArrayList<>();
+        SourceOperator operator = new SourceOperator(
+                JOB,
+                new EventRouter(
+                        JOB,
+                        (stageId, keyGroup, record, offset, length) ->
+                                records.add(HexFormat.of().formatHex(record, offset, offset + length))));
+        ByteBuf payload = Unpooled.buffer();
+        Map<Integer, InputPartition> partitions = new TreeMap<>();
+        List<LogResponse.InputPartition> descriptions = new ArrayList<>();
+        for (int index = 0; index < BATCH_COUNTS.size(); index++) {
+            partitions.put(index, new InputPartition(index, operator.startReader(index, 0, 0)));
+            descriptions.add(writePartition(payload, index));
+        }
+        FetchedInput input = new FetchedInput(new LogResponse.Input(1, descriptions), payload, partitions);
+        payload.release();
+        int sliceCount = 1;
+        while (!input.decodeSlice(sliceBytes)) {
+            sliceCount++;
+        }
+        input.release();
+        assertThat(payload.refCnt()).isZero();
+
+        List<Long> positions = new ArrayList<>();
+        for (InputPartition partition : partitions.values()) {
+            PartitionReader reader = partition.getReader();
+            positions.addAll(List.of(reader.getNextOffset(), reader.getClockMs(), reader.getWatermark()));
+        }
+        return new Result(records, positions, sliceCount);
+    }
+
+    /** Every third record is late, so its effective time shows the watermark at its position. */
+    private static LogResponse.InputPartition writePartition(ByteBuf payload, int partitionIndex) {
+        int start = payload.writerIndex();
+        int batchCount = BATCH_COUNTS.get(partitionIndex);
+        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
+            long appendTimeMs = START_TIME_MS + batchIndex * BATCH_INTERVAL_MS;
+            long eventTimeMs = appendTimeMs - (batchIndex % 3 == 2 ? 5_000 : 0);
+            byte[] value =
+                    ("{\"id\": " + batchIndex + ", \"time\": " + eventTimeMs + "}").getBytes(StandardCharsets.UTF_8);
+            int batchStart = payload.writerIndex();
+            RecordBatchWriter writer = new RecordBatchWriter();
+            writer.start(
+                    (partition, batch, offset, length) -> payload.writeBytes(batch, offset, length), 0, appendTimeMs);
+            writer.appendRow(null, value, 0, value.length);
+            writer.finishBatch();
+            payload.setLong(batchStart + RecordBatches.BASE_OFFSET_OFFSET, batchIndex);
+        }
+        LogEvent outage = new LogEvent(LogEvent.Kind.OUTAGE, START_TIME_MS + 2_000, START_TIME_MS + 1_900, -1);
+        return new LogResponse.InputPartition(
+                partitionIndex, payload.writerIndex() - start, START_TIME_MS + 10_000, batchCount, List.of(outage));
+    }
+}
