@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import re
 import shutil
 import signal
 import sys
@@ -12,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Callable, Optional
 
 from .engines import create_cluster
 from .faults import FaultInjector
@@ -22,15 +21,12 @@ from .summary import compute_delivered_rate, format_summary
 from .tools import Tools
 from .usage import compute_usage, measure_directory_bytes, take_snapshot
 
-# A preallocated heap keeps page faults and heap growth out of the schedule and the timestamps.
-LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
-LOAD_HEAP_MIB_PER_PRODUCER = 512
+# A preallocated heap keeps page faults and heap growth out of the timestamps.
 LATENCY_JAVA_OPTIONS = "-Xms1g -Xmx2g -Xmn512m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
 RECOUNT_JAVA_OPTIONS = "-XX:MaxGCPauseMillis=500"
 STATUS_LEAD_S = 2
 RECOUNT_NICENESS = 5
 EVENTS_PER_RECOUNT_THREAD = 125_000
-EVENTS_PER_PRODUCER = 400_000
 EVENTS_PER_LATENCY_CONSUMER = 700_000
 RAMP_FACTOR = 0.25
 STOP_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGHUP]
@@ -107,16 +103,11 @@ class Benchmark:
         if options.recount == "live":
             self.start_recount(tools)
         tools.wait_until(ready_file.exists)
-        producer_count = max(options.rate // EVENTS_PER_PRODUCER, 4)
-        heap_mib = producer_count * LOAD_HEAP_MIB_PER_PRODUCER
-        arguments = ["load", "--topic", self.input_topic, "--rate", options.rate, "--duration", f"{options.seconds}s"]
-        arguments += ["--format", options.format, "--producers", producer_count]
+        arguments = ["--topic", self.input_topic, "--duration", f"{options.seconds}s", "--format", options.format]
         arguments += ["--string-ids"] * options.string_ids + ["--string-cards"] * options.string_cards
         if options.ramp:
             arguments += ["--burst-factor", RAMP_FACTOR, "--burst-start", "0s", "--burst-duration", f"{options.ramp}s"]
-        tools.start_tool("load", arguments + options.load_options, LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4))
-        match = tools.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", tools.get_output_path("load").read_text()))
-        return int(match[1]) / 1000
+        return tools.start_load("load", options.rate, arguments + options.load_options)
 
     def start_recount(self, tools: Tools) -> None:
         heap_option = f" -Xmx{self.options.recount_heap}" if self.options.recount_heap else ""
@@ -159,19 +150,25 @@ def exit_on_stop_signals() -> None:
     set_stop_handler(lambda signal_number, frame: sys.exit(128 + signal_number))
 
 
-def main() -> int:
-    options = parse_options()
+def run_in_temporary_directory(parent: Optional[Path], run: Callable[[Path, ExitStack], dict[str, Any]]) -> dict[str, Any]:
+    """Returns the result of run, after its cleanup. An error or a stop signal ends the process, also after the cleanup."""
     exit_on_stop_signals()
     try:
         with ExitStack() as cleanup:
-            directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gangway-", dir=options.data_parent))
+            directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gangway-", dir=parent))
             try:
-                summary = Benchmark(options, Path(directory).resolve(), cleanup).run_benchmark()
+                return run(Path(directory).resolve(), cleanup)
             finally:
                 # A second signal must not interrupt the cleanup.
                 set_stop_handler(signal.SIG_IGN)
     except (OSError, RuntimeError, ValueError) as failure:
-        print(f"error: {failure}", file=sys.stderr)
-        return 1
+        sys.exit(f"error: {failure}")
+
+
+def main() -> int:
+    options = parse_options()
+    summary = run_in_temporary_directory(
+        options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()
+    )
     print(format_summary(summary))
     return 1 if summary["verdict"] == "MISMATCH" or summary["load"]["failed_count"] else 0

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -10,6 +11,10 @@ from typing import Any, Callable, Optional
 from .cluster import pin_command
 
 POLL_INTERVAL_S = 0.05
+# A preallocated heap keeps page faults and heap growth out of the schedule.
+LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
+LOAD_HEAP_MIB_PER_PRODUCER = 512
+EVENTS_PER_PRODUCER = 400_000
 
 
 class Tools:
@@ -29,6 +34,15 @@ class Tools:
             self.processes[name] = subprocess.Popen(
                 pin_command(self.cores, command), stdout=output, env={**os.environ, "GANGWAY_JAVA_OPTIONS": java_options}
             )
+
+    def start_load(self, name: str, rate: int, arguments: list[Any]) -> float:
+        """Returns the time of the load's first event, in epoch seconds."""
+        producer_count = max(rate // EVENTS_PER_PRODUCER, 4)
+        heap_mib = producer_count * LOAD_HEAP_MIB_PER_PRODUCER
+        java_options = LOAD_JAVA_OPTIONS.format(heap=heap_mib, young=heap_mib // 4)
+        self.start_tool(name, ["load", "--rate", rate, "--producers", producer_count, *arguments], java_options)
+        match = self.wait_until(lambda: re.search(r"start_time_ms=(\d+) ", self.get_output_path(name).read_text()))
+        return int(match[1]) / 1000
 
     def get_report_path(self, name: str) -> Path:
         return self.directory / f"{name}.json"
