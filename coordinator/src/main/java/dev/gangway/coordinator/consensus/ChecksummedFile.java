@@ -1,14 +1,12 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.file.FileSync;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,9 +27,9 @@ final class ChecksummedFile {
         content.putInt(0).putInt(FORMAT_VERSION).put(payload).putInt(0, computeChecksum(content.array()));
         Path temporaryFile = file.resolveSibling("incomplete.tmp");
         Files.write(temporaryFile, content.array());
-        syncPath(temporaryFile);
+        FileSync.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncPath(file.resolveSibling("."));
+        FileSync.syncPath(file.resolveSibling("."));
     }
 
     /**
@@ -52,21 +50,6 @@ final class ChecksummedFile {
                     + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
         }
         return Arrays.copyOfRange(content, HEADER_BYTES, content.length);
-    }
-
-    /** Makes the content of a file, or the entries of a directory, durable. */
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
-    }
-
-    static void syncTree(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.toList()) {
-                syncPath(path);
-            }
-        }
     }
 
     static int computeChecksum(byte[] content) {

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.file.FileSync;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,8 +61,8 @@ final class RatisStateMachine extends BaseStateMachine {
             relay.restoreSnapshot(initialSnapshot);
         }
         Path groupDirectory = raftStorage.getStorageDir().getRoot().toPath();
-        ChecksummedFile.syncTree(groupDirectory.resolve(".."));
-        ChecksummedFile.syncPath(groupDirectory.resolve("../.."));
+        FileSync.syncTree(groupDirectory.resolve(".."));
+        FileSync.syncPath(groupDirectory.resolve("../.."));
         getLifeCycle().startAndTransition(() -> {});
     }
 
@@ -83,6 +84,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /**
      * Ratis calls this on its log writer's thread before each flush, and acknowledges no entry until it has completed.
+     * It flushes before any task other than a write, so also before it closes a segment; {@code RatisFlushHookTest} checks that.
      */
     @Override
     public CompletableFuture<Void> flush(long logIndex) {
@@ -126,7 +128,7 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public void pause() {
         try {
-            ChecksummedFile.syncTree(
+            FileSync.syncTree(
                     Objects.requireNonNull(storage).getStorageDir().getTmpDir().toPath());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -138,7 +140,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
-        ChecksummedFile.syncPath(
+        FileSync.syncPath(
                 Objects.requireNonNull(storage).getStorageDir().getRoot().toPath());
         getLifeCycle().startAndTransition(() -> {});
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.file.FileSync;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -48,7 +49,7 @@ final class ReplicaDirectory implements AutoCloseable {
         Files.createDirectories(
                 incarnationsDirectory,
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        ChecksummedFile.syncPath(directory.resolve(".."));
+        FileSync.syncPath(directory.resolve(".."));
         lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lockChannel.tryLock() == null) {
             lockChannel.close();
@@ -72,8 +73,8 @@ final class ReplicaDirectory implements AutoCloseable {
             return StoredLog.EMPTY;
         }
         // After a process crash, the log that replaces the others may be only in the page cache.
-        ChecksummedFile.syncTree(best.get().getKey());
-        ChecksummedFile.syncPath(incarnationsDirectory);
+        FileSync.syncTree(best.get().getKey());
+        FileSync.syncPath(incarnationsDirectory);
         boolean damaged = false;
         for (Map.Entry<Path, StoredLog> entry : logs.entrySet()) {
             damaged |= entry.getValue().damaged();
@@ -104,8 +105,8 @@ final class ReplicaDirectory implements AutoCloseable {
     /** The incarnation {@code incarnationId} must be a voter: its log then has every commit of the others. */
     void deleteOtherIncarnations(String incarnationId) throws IOException {
         Path currentDirectory = getIncarnationDirectory(incarnationId);
-        ChecksummedFile.syncPath(currentDirectory);
-        ChecksummedFile.syncPath(incarnationsDirectory);
+        FileSync.syncPath(currentDirectory);
+        FileSync.syncPath(incarnationsDirectory);
         for (Path directory : listDirectory(incarnationsDirectory)) {
             if (!directory.equals(currentDirectory)) {
                 deleteIncarnation(directory);

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.file.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -40,13 +41,13 @@ final class SegmentDirectorySync implements AutoCloseable {
         for (Path path : ReplicaDirectory.listDirectory(segmentDirectory)) {
             String name = path.toFile().getName();
             if (name.startsWith(SEGMENT_PREFIX)) {
-                ChecksummedFile.syncPath(path);
+                FileSync.syncPath(path);
                 openPath = name.startsWith(OPEN_SEGMENT_PREFIX) ? path : openPath;
             }
         }
-        ChecksummedFile.syncPath(segmentDirectory);
+        FileSync.syncPath(segmentDirectory);
         // The group directory names the snapshot that the first segment continues.
-        ChecksummedFile.syncPath(segmentDirectory.resolve(".."));
+        FileSync.syncPath(segmentDirectory.resolve(".."));
         if (openPath != null) {
             syncedSegment = new OpenSegment(
                     openPath, Objects.requireNonNull(findFileKey(openPath)), FileChannel.open(openPath));

@@ -2,7 +2,6 @@ package dev.gangway.runtime.file;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.gangway.runtime.file.FileHandleCache.Handle;
@@ -161,7 +160,7 @@ final class DataDirectory {
         invalidatePath(source);
         invalidatePath(target);
         syncEntry(target);
-        syncDirectory(getParent(source));
+        FileSync.syncPath(getParent(source));
     }
 
     void deletePath(Path path) throws IOException {
@@ -173,7 +172,7 @@ final class DataDirectory {
             invalidatePath(path);
             // Also for a missing path, whose removal by an earlier process may not be durable yet.
             if (Files.exists(getParent(path))) {
-                syncDirectory(getParent(path));
+                FileSync.syncPath(getParent(path));
             }
         } finally {
             if (trashPath != null) {
@@ -197,16 +196,10 @@ final class DataDirectory {
     /** Makes the name of {@code path} durable, with the names of all its ancestors. */
     private void syncEntry(Path path) throws IOException {
         Path directory = getParent(path);
-        syncDirectory(directory);
+        FileSync.syncPath(directory);
         if (!durableDirectories.contains(directory)) {
             syncEntry(directory);
             durableDirectories.add(directory);
-        }
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
-            channel.force(true);
         }
     }
 
