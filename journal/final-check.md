@@ -91,7 +91,7 @@ The watermark decides which records are late, so a job of 0.1.0 keeps the old ru
 | recycled segment files | A read was checked against the segment's deletion, but the file can be reused before that completes. It needed a slow read, a slow deletion, and a new batch with the same offset and size at the same position. The read now fails from the start of the deletion; no test reproduces it |
 | one entry per produce request | a request has at most 16 MiB and an entry 62 MiB; a repeated partition starts another entry |
 | evicted producers | After 15 producers had written to 4,096 partitions, an idle kcat producer got a fatal error from 0.1.0. Now all 40,000 of its records are stored once |
-| `SegmentDirectorySync` | Ratis waits for the hook before it advances its flush index, except when it closes a segment. A segment that is created, filled and closed without one flush is therefore synced only with the next entry. That needs two terms in one pass of the write queue; it was left |
+| `SegmentDirectorySync` | Ratis waits for the hook before it advances its flush index, except when it closes a segment. A segment that is created, filled and closed without one flush is therefore synced only with the next entry. That needs two terms in one pass of the write queue. **This finding was wrong**; see [below](#two-findings-that-were-no-faults) |
 | standby copies, shuffle cells, memory account, exclusions | none. `KeyGroupReplica.undoTo` refuses a copy that has freed what a lagging owner had not emitted |
 | `StandbyCopiesTest`'s new bounds | The ratios are 1.28 and 1.06. The lower bound and the one for short memory are as strict as before. The upper bound of 1.8 was loose, and is now 1.4 |
 
@@ -114,3 +114,22 @@ equal. Of the exception rows only the `detail` of `late` differs, as the changel
 | `simulation/run-seeds 43001 45500` | `86e2d0b` | all passed |
 | `promise-check`: `large-group`, `multiple-faults`, `stock-timeouts`, `log-failover` (seed 9312), and the other six default scenarios (9314) | `9bdb57a`, `87d274b` | no violation |
 | `promise-check 150-workers`, seed 9313, on all 32 cores: 14,000 events/s and five faults | `87d274b` | no violation in 1.36 million records and 2.46 million rows. 0.9% of the scheduled records were late because their producer had not yet been active |
+
+## Two findings that were no faults
+
+**A segment without a flush.** Ratis 3.3.0 does advance its flush index without the hook when it closes a segment. But `shouldFlush` is true after a write whenever the next
+queued task is not another write, so the last entry of every segment has been flushed, with the hook, before the close runs. The reading had missed that condition.
+`RatisFlushHookTest` blocks the real log's writer, queues entries of three further terms, and finds a directory sync before each segment's first acknowledgement.
+It passed on unchanged code, and stays as a guard for an upgrade of Ratis.
+
+**30 s until the recovery from a log leader's kill** (`log-failover`, seed 1637). The guess was a producer's request timeout, but that scenario's is 1 s. The run's node logs and segment files showed:
+
+| seconds after the signal's command began | event |
+|---|---|
+| 0.3 | the shards have new leaders |
+| 3 to 14 | the tool's `cluster start-node` starts the node |
+| 20 | its replicas have recovered |
+| 30 | the tool's `cluster status` and `job status` have shown that |
+
+In those 30 s, the longest gap between commits in the output shards was 349 ms, and between appends in the input shards 836 ms. The three status commands that followed took 24 s, so the host was
+presumably overloaded; its load was not recorded. The same fault took 7 s in two later runs. The tool now prints what clients saw beside the time of its own commands, and checks that no producer waits for a timeout after a kill.

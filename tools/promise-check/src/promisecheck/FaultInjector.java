@@ -29,7 +29,11 @@ final class FaultInjector {
 
     record Fault(Target target, Action action, long durationMs) {}
 
-    record Interval(long startTime, long endTime) {}
+    record Interval(Fault fault, long startTime, long endTime) {
+        boolean containsTime(long time) {
+            return startTime <= time && time <= endTime;
+        }
+    }
 
     private final Cluster cluster;
     private final Random random;
@@ -77,8 +81,13 @@ final class FaultInjector {
         } else {
             restartNodes(fault, nodes);
         }
+        long restartTime = System.currentTimeMillis();
         awaitRecovery();
-        intervals.add(new Interval(startTime, System.currentTimeMillis()));
+        long endTime = System.currentTimeMillis();
+        Report.printLine(
+                "the nodes ran again after %d ms, and status commands showed the recovery %d ms later",
+                restartTime - startTime, endTime - restartTime);
+        intervals.add(new Interval(fault, startTime, endTime));
         if (fault.target() == Target.LOG_LEADER || fault.target() == Target.COORDINATOR_LEADER) {
             JsonNode job = cluster.getJobStatus(Workload.JOB_NAME);
             report.checkPromise(
@@ -126,7 +135,6 @@ final class FaultInjector {
                             .asLong()
                     > requestTime - 500;
         });
-        Report.printLine("recovered");
     }
 
     private List<JsonNode> selectNodes(JsonNode status, Target target) {

@@ -44,8 +44,7 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
         for (ClassifiedRecord record : records) {
             SentRecord sent = record.sent();
             long lagMs = sent.appendTime - Arrays.stream(newestEventTimes).min().orElseThrow();
-            boolean isInFault = faults.stream()
-                    .anyMatch(fault -> fault.startTime() <= sent.appendTime && sent.appendTime <= fault.endTime());
+            boolean isInFault = faults.stream().anyMatch(fault -> fault.containsTime(sent.appendTime));
             if (sent.appendTime - Arrays.stream(lastAppendTimes).min().orElseThrow() > ACTIVE_GAP_MS) {
                 regularSince = sent.appendTime;
             }

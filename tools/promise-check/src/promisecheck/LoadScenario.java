@@ -67,6 +67,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         logChecker.compareReads("read_uncommitted", uncommittedConsumer.finishReading(), stored);
         ResultChecker resultChecker = new ResultChecker(workload, output, sampler.finishSampling(), report);
         cluster.close();
+        injector.getIntervals().forEach(new StallChecker(sent, output.values(), report)::checkStall);
 
         List<List<SentRecord>> input = logChecker.checkInput(workload.partitionCount(), sent, stored);
         List<ClassifiedRecord> records = new Classifier(workload, report)
