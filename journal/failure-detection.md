@@ -81,6 +81,49 @@ sends the topology only to workers that lack it, and CBOR messages have no field
 
 The planner also computed the balanced placement four times a second on the coordinator's loop. It now does so only when its input changes.
 
+## Paused workers, or an isolated leader
+
+With 150 workers and 18 log nodes, a pause of all workers made two leaders in turn transfer leadership. This section's changes were tested in simulation only.
+
+| if the leader still receives from most log nodes | result |
+|---|---|
+| never transfer | reasoned only: if just the workers cannot reach it, the jobs stop for as long as that lasts |
+| transfer after a longer time | reasoned only: too late for the partition, and a longer pause still moves leadership |
+| declare the workers lost at once, and transfer on a report | reasoned only: a restart for that partition, and for a stall of 600 ms of a host with most workers, which the transfer used to cover |
+| wait 2 s for another coordinator to report that silent nodes have tried it (chosen) | pauses of 1.5 and 15 s move no leadership, and the first restarts nothing. The partition causes one transfer and no restart |
+
+The costs: one more message type; a pause of over 2.6 s restarts the job, which the transfers used to delay by several seconds; and the partition's transfer waits for the report, by reasoning up to 900 ms.
+
+## Hosts that fail with the active coordinator
+
+The new leader waited 2.5 s after the last registration. A live node needs at most 1 s more than the others, if it tries the former leader once more; the rest is for busy hosts.
+
+| option | result |
+|---|---|
+| a shorter wait for all | reasoned only: 150 workers on a busy host register seconds apart, and the hosts of a cold cluster start seconds apart |
+| believe the members' waits | reasoned only: members also wait for a live worker that has not registered, since it gets no `CloseEpoch` |
+| the warm-up timeout, if no node of the missing hosts has registered and enough workers have registered with their tasks (chosen) | the stall in `RecoveryStallTest` with 150 members fell from 3,542 to 2,486 ms |
+
+The first version let that timeout grow with the other nodes' heartbeat gaps, and caused restarts without a fault. A sweep killed, paused or cut the power of the leader of eight workers on
+separate hosts, each of which ran for up to 30 ms between pauses of its own fixed length. A starved node counts its timer ticks slowly, so it leaves the former leader seconds late, and gaps are recorded only from a
+session's second second. Probes show the overload at once, so a mean round trip of 40 ms on any node now restores the full wait.
+
+| restarts in 500 seeds, by the longest pause | 400 ms | 550 ms | 700 ms | 850 ms |
+|---|---|---|---|---|
+| always 2.5 s (before) | 0 | 0 | 0 | 1 |
+| in proportion to the gaps | 0 | 1 | 4 | 16 |
+| the full wait if any node answers slowly (chosen) | 0 | 0 | 0 | 1 |
+
+What remains: a single host that is starved that much while all others are fast is lost about 1 s sooner than before.
+
+## Probing a silent host early
+
+A partitioned host's spare worker was probed only after the busy ones had timed out, which added a third of the timeout. The probe now goes out at two thirds of the timeout, and has as
+long as before. In the same test the stall fell from 851 to 653 ms, which equals that of a paused worker.
+
+That one is unchanged. On real hosts it was 1.2 s longer than after a kill, presumably because heartbeat gaps of 300 to 400 ms had raised the timeout. A smaller factor than 3 would trade that for
+restarts without a fault, and was not tried.
+
 ## An idle cluster
 
 An idle worker's control loop woke 12 times a second: for the coordinator's heartbeats, its own, and its silence timer. Each wake-up cost about 0.5 ms, since code that runs so rarely stays interpreted. All three

@@ -132,13 +132,21 @@ little steal, a P50 of 159 ms and a P99 of 245 ms. It is the better of two, and 
 Two of a shard's three replicas were excluded for slowness, and the third was paused for 6 s. It was appointed 11 ms after it resumed, as the only acceptable leader, and the job stalled for 3.5 s more, presumably while
 it copied what it had missed. An excluded leader now stays until its successor has been up for 5 s. A drained leader does not wait. A test reproduces the appointment; the change was not measured on several hosts.
 
-### Open findings
+### Findings that led to changes
+
+The changes were tested in simulation, and not measured on several hosts. [slow-nodes.md](slow-nodes.md#false-exclusions) has the first, and
+[failure-detection.md](failure-detection.md#paused-workers-or-an-isolated-leader) the others.
 
 | finding | evidence |
 |---|---|
 | healthy log nodes are excluded while a backlog drains | after the pauses of all workers and the last cold restart, three nodes at a time were excluded, most of them with little steal, and by the second time for 320 s. A leader's write delay includes its followers' delay, and one of these nodes had just resumed from a pause. The exclusions during steady load hit hosts that were losing over 2 cores. The four 2-core log nodes of the small cluster were excluded six times in 590 s |
 | pausing all workers moves the coordinator's leadership twice | it receives from fewer than half of the nodes, and so does its successor. This happened in two of three pauses, and ended long before the workers resumed |
 | a coordinator's failure delays the detection of a simultaneous one | with a worker host and a log host partitioned too, detection took 4.5 s of the 5.5 s stall: the new leader waited for their registration |
+
+### Open findings
+
+| finding | evidence |
+|---|---|
 | the first commit is the largest phase of most restarts | 190 to 330 ms after a worker's kill, 560 to 790 ms after a host's failure, 360 to 720 ms after a drain |
 | a backlog drains at about twice the input rate | 30M events took 14 to 17 s, where the goal is 10 s. The limit was not traced |
 | one recount ran at 80% of the rate | its host had no steal and used under half of its cores. Eight equal hosts kept up |

@@ -47,3 +47,25 @@ In simulation with 150 members, a worker that was stopped for 250 of every 280 m
 
 One run on real processes (8 workers, 4 log nodes, 200,000 events/s, exact) throttled a log leader and then a worker with `--fault slow`. The leaders left after 1.4 s, and the tasks after
 2.5 s. P99 was back at its usual level within a second of each move, and both exclusions outlasted two coordinator failovers.
+
+## False exclusions
+
+On several hosts, healthy log nodes were excluded while a backlog drained, by the second time for 320 s. The logs of those runs do not say which of the two delays was over its limit.
+`SlowNodeTest` reproduces both suspected causes with fake log nodes. The changes were not measured on real hosts, and only the chosen options were built.
+
+| for a leader that waits for its followers | result |
+|---|---|
+| judge only the disk's delay | loses a leader whose uplink is slow, if fair queueing lets its probes pass |
+| subtract a follower's delay from each sample | the samples are ages of different writes at different instants |
+| leave such samples out | lowers the peers' median too, which makes more outliers |
+| a leader whose own disk is fast must also be an outlier among its followers (chosen) | the slowest follower counts, since the other may be catching up. No message changes |
+
+| for a node's own load | result |
+|---|---|
+| an allowance for the bytes in flight | needs a disk's and a link's speed as constants, and does not cover the round trip |
+| divide by the node's share of the traffic | in a drain all nodes carry about twice their load, and queues grow far faster than load |
+| no exclusion while a job lags | a slow node that causes the lag would protect itself |
+| limits of 4 times as much while a lagging job catches up or stands still (chosen) | a job that is on time cannot lag by 2 s within the 1.5 s that detection takes, so that case is as fast as before |
+
+The cost: during a backlog, a node with round trips of 25 to 100 ms or writes of 50 to 200 ms keeps its leaders until the backlog ends. The factor 4 is a guess. A drain at less than
+1.5 times the input rate gets no allowance. Also unchanged: in one local run on an overloaded host, a restarted log node was excluded 2.4 s after its leaders had returned, presumably while it compiled a leader's code.

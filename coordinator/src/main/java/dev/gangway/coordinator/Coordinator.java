@@ -43,7 +43,7 @@ public final class Coordinator {
         this.config = config;
         this.environment = environment;
         this.log = log;
-        redirector = new NodeRedirector(environment.loop(), this::findLeaderAddress);
+        redirector = new NodeRedirector(config.nodeId(), environment, this::findLeaderAddress);
         stateMachine = new MetadataStateMachine(
                 log, () -> environment.loop().getRandom().nextLong(), this::beginTerm);
         stateMachine.setLeaderChangeListener(() -> redirector.handleLeaderChange(leader != null));
@@ -67,7 +67,12 @@ public final class Coordinator {
     }
 
     private void registerNode(NodeConnection connection, NodeMessage.Registration registration) {
-        if (leader != null) {
+        if (registration instanceof NodeMessage.RedirectReport report) {
+            connection.close();
+            if (leader != null) {
+                leader.getMembership().handleRedirects(report.redirectedNodeIds());
+            }
+        } else if (leader != null) {
             leader.getMembership().registerNode(connection, registration);
         } else {
             redirector.redirectNode(connection, registration);

@@ -6,7 +6,9 @@ import dev.gangway.coordinator.fixtures.ProtocolChecker;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorFailoverTest {
     enum Fault {
@@ -77,6 +80,89 @@ class CoordinatorFailoverTest {
         cluster.getHost(failedWorkerId).killProcess();
         JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 5);
         assertThat(job.recentRestarts()).extracting(JobStatus.Restart::node).containsExactly(failedWorkerId);
+    }
+
+    @Test
+    void hostsThatArePartitionedWithTheLeaderAreLostSoonerThanTheGracePeriod() {
+        SimulatedCluster cluster = startJobOnHosts(4, 2);
+        SimulatedHost leader = cluster.getLeaderHost();
+        leader.cutPower();
+        List<String> lostIds = List.of("worker-0", "worker-1", "log-0");
+        lostIds.forEach(id -> cluster.simulator.getNetwork().isolateHost(cluster.getHost(id)));
+        cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofMillis(2_500));
+        assertThat(cluster.waitUntilRunning("job", job -> job.attempt() == 2, 1).workers())
+                .doesNotContainAnyElementsOf(lostIds);
+    }
+
+    @Test
+    void failoverWaitsForAHostThatTriesTheFormerLeaderOnceMore() {
+        SimulatedCluster cluster = startJobOnHosts(4, 1);
+        cluster.getLeaderHost().cutPower();
+        cluster.runForMs(700);
+        pauseNode(cluster, "worker-0", 1_000);
+        cluster.runForMs(6_000);
+        assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
+    }
+
+    @Test
+    void failoverWaitsLongerForAHostWhileOthersAnswerSlowly() {
+        SimulatedCluster cluster = startJobOnHosts(4, 1);
+        cluster.throttleHost("worker-1", 150, 10);
+        cluster.getLeaderHost().killProcess();
+        pauseNode(cluster, "worker-0", 2_400);
+        cluster.runForMs(4_000);
+        assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
+    }
+
+    @Test
+    void failoverWaitsForTheSlowestOf150WorkersOnABusyHost() {
+        SimulatedCluster cluster = startJobOnHosts(1, 150);
+        cluster.getLeaderHost().killProcess();
+        for (int index = 0; index < 149; index++) {
+            pauseNode(cluster, "worker-" + index, 10L * index);
+        }
+        pauseNode(cluster, "worker-149", 3_700);
+        cluster.runForMs(6_000);
+        assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 15_000})
+    void pauseOfAllWorkersMovesNoLeadership(int pauseMs) {
+        SimulatedCluster cluster = startJobOnHosts(4, 2);
+        String leaderId = cluster.consensus.getLeaderId();
+        cluster.workers.keySet().forEach(id -> pauseNode(cluster, id, pauseMs));
+        for (int elapsedMs = 0; elapsedMs < pauseMs + 5_000; elapsedMs += 100) {
+            cluster.runForMs(100);
+            assertThat(cluster.consensus.getLeaderId()).isEqualTo(leaderId);
+        }
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.parallelism() == 8, 1);
+        assertThat(job.restartCount()).isEqualTo(pauseMs < 2_500 ? 0 : 1);
+        assertThat(cluster.getClusterStatus().nodes()).noneMatch(node -> node.state() == NodeStatus.State.EXCLUDED);
+    }
+
+    @Test
+    void leaderThatOnlyTheWorkersCannotReachIsReplacedWithoutARestart() {
+        SimulatedCluster cluster = startJobOnHosts(4, 2);
+        SimulatedHost leader = cluster.getLeaderHost();
+        cluster.workers.keySet().forEach(id -> cluster.simulator.getNetwork().cutLink(leader, cluster.getHost(id)));
+        cluster.runForMs(3_000);
+        assertThat(cluster.getLeaderHost()).isNotSameAs(leader);
+        assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
+    }
+
+    /** The job uses every worker, and has warmed up unless it is large. */
+    private static SimulatedCluster startJobOnHosts(int hostCount, int workersPerHost) {
+        SimulatedCluster cluster = SimulatedCluster.createWithHosts(hostCount, workersPerHost);
+        cluster.submitJob("job", hostCount * workersPerHost);
+        cluster.runForMs(workersPerHost < 100 ? 21_000 : 500);
+        return cluster;
+    }
+
+    private static void pauseNode(SimulatedCluster cluster, String nodeId, long durationMs) {
+        SimulatedHost host = cluster.getHost(nodeId);
+        host.pauseProcess();
+        cluster.simulator.scheduleAction(Duration.ofMillis(durationMs), host::resumeProcess);
     }
 
     @Test

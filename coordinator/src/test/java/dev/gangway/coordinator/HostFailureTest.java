@@ -40,7 +40,8 @@ class HostFailureTest {
     void partitionedHostCausesOneRestartThatAvoidsItsSpareWorker() {
         startJob();
         FIRST_HOST_IDS.forEach(id -> cluster.simulator.getNetwork().isolateHost(cluster.getHost(id)));
-        assertOneRestartWithoutFirstHost(1.1);
+        cluster.simulator.runUntil(() -> cluster.checker.listDeployments("job").size() == 2, Duration.ofMillis(700));
+        assertOneRestartWithoutFirstHost(0.4);
     }
 
     @Test

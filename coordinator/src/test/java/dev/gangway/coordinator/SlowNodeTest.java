@@ -2,6 +2,7 @@ package dev.gangway.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.coordinator.fixtures.FakeLogNode;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
@@ -90,6 +91,65 @@ class SlowNodeTest {
         cluster.logNodes.get("log-2").stalledMs = 80;
         cluster.runForMs(20_000);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+    }
+
+    @Test
+    void leaderIsBlamedForItsCommitDelayOnlyIfItsFollowersAreFast() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
+        cluster.submitJob("job", 3);
+        cluster.runForMs(5_000);
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        List<FakeLogNode> followers = cluster.getClusterStatus().shards().stream()
+                .filter(shard -> shard.leader().equals("log-1"))
+                .flatMap(shard -> shard.replicas().stream())
+                .filter(nodeId -> !nodeId.equals("log-1"))
+                .distinct()
+                .limit(2)
+                .map(cluster.logNodes::get)
+                .toList();
+
+        followers.forEach(follower -> follower.stalledMs = 40);
+        cluster.logNodes.get("log-1").commitDelayMs = 80;
+        cluster.runForMs(10_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+
+        followers.forEach(follower -> follower.stalledMs = 0);
+        waitUntilLeadersLeave(cluster, "log-1");
+    }
+
+    @Test
+    void leaderWithASlowDiskIsExcludedAlthoughAFollowerIsSlowToo() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
+        cluster.submitJob("job", 3);
+        cluster.runForMs(5_000);
+        cluster.logNodes.get("log-1").stalledMs = 80;
+        cluster.logNodes.get("log-2").stalledMs = 40;
+        waitUntilLeadersLeave(cluster, "log-1");
+    }
+
+    @Test
+    void logNodeThatIsBusyWithABacklogIsExcludedOnlyIfItsDelayOutlastsTheBacklog() {
+        SimulatedCluster cluster = startJobWithBacklog();
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        cluster.logNodes.get("log-1").stalledMs = 120;
+        cluster.waitUntil(() -> cluster.getJob("job").committedEpoch() >= cluster.behavior.lastBacklogEpoch, 20);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() == 0, 4);
+    }
+
+    @Test
+    void verySlowLogNodeIsExcludedDuringABacklog() {
+        SimulatedCluster cluster = startJobWithBacklog();
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        waitUntilLeadersLeave(cluster, "log-1");
+    }
+
+    private static SimulatedCluster startJobWithBacklog() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 4);
+        cluster.behavior.lastBacklogEpoch = 300;
+        cluster.submitJob("job", 3);
+        cluster.runForMs(3_000);
+        return cluster;
     }
 
     @Test

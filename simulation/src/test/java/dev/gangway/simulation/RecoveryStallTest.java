@@ -20,6 +20,7 @@ import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Scenario;
 import dev.gangway.worker.task.Experiments;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
@@ -110,6 +111,15 @@ class RecoveryStallTest {
                         listWorkers(4).forEach(second -> simulator.getNetwork().cutLink(first, second)));
         JobStatus job = assertOneRestart("a broken link", 1_700);
         assertThat(job.workers()).hasSize(Math.min(PARALLELISM, (HOST_COUNT - 3) * WORKERS_PER_HOST));
+    }
+
+    @Test
+    void hostsThatArePartitionedWithTheActiveCoordinatorCauseOneRestart() {
+        List<SimulatedHost> side = new ArrayList<>(listWorkers(0));
+        side.add(cluster.getLogNodes().get(0));
+        side.addAll(cluster.getConsensus().listLeadingHosts());
+        simulator.getNetwork().partitionHosts(side);
+        assertOneRestart("a partition of three hosts", 3_000);
     }
 
     @Test

@@ -1,8 +1,6 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
-import dev.gangway.protocol.control.CoordinatorMessage;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -25,6 +23,10 @@ public final class DelayMonitor {
 
     private static final int MIN_PEER_COUNT = 2;
     private static final double LAG_FACTOR = 1.5;
+    private static final double BACKLOG_SCALE = 4;
+
+    /** Shorter than a signal's period, so that a follower's delay shows before its leader's is sustained. */
+    private static final long FOLLOWER_PERIOD_MS = 500;
 
     /**
      * One kind of delay, with its limits.
@@ -41,12 +43,13 @@ public final class DelayMonitor {
             double slowFactor,
             double lagMarginMs) {}
 
-    private static final List<Signal> LOG_SIGNALS = List.of(
-            new Signal(Session::getRoundTrips, 1_500, 25, 5, 3),
-            new Signal(session -> ((LogSession) session).getWriteDelays(), 1_500, 50, 5, 10));
+    private static final Signal LOG_ROUND_TRIP = new Signal(Session::getRoundTrips, 1_500, 25, 5, 3);
+    private static final Signal LOG_WRITE =
+            new Signal(session -> ((LogSession) session).getWriteDelays(), 1_500, 50, 5, 10);
+    private static final List<Signal> LOG_SIGNALS = List.of(LOG_ROUND_TRIP, LOG_WRITE);
 
     /** Moving a worker restarts its group, so it takes more evidence than moving a shard's leader. */
-    private static final List<Signal> WORKER_SIGNALS = List.of(new Signal(Session::getRoundTrips, 3_000, 40, 8, 3));
+    private static final Signal WORKER_ROUND_TRIP = new Signal(Session::getRoundTrips, 3_000, 40, 8, 3);
 
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
@@ -62,42 +65,53 @@ public final class DelayMonitor {
         this.workers = workers;
         this.logNodes = logNodes;
         clock.schedulePeriodicTask(LOG_PROBE_INTERVAL_MS, () -> {
-            sendProbes(logNodes, session -> true);
+            Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
             logNodes.forEach(session -> session.sampleWriteDelay(clock.getTimeMs()));
         });
         clock.schedulePeriodicTask(
                 WORKER_PROBE_INTERVAL_MS,
-                () -> sendProbes(workers, session -> session.isBusy() || isExcluded.test(session.getNodeId())));
+                () -> Session.sendProbeUnlessPending(
+                        workers.stream()
+                                .filter(session -> session.isBusy() || isExcluded.test(session.getNodeId()))
+                                .toList(),
+                        clock.getNanoTime()));
     }
 
-    public List<Session> findSlowLogNodes() {
-        return findSlowNodes(logNodes, LOG_SIGNALS, 1);
+    /** {@code backlog} is whether a job saturates the log, which raises the limits. */
+    public List<LogSession> findSlowLogNodes(boolean backlog) {
+        double scale = backlog ? BACKLOG_SCALE : 1;
+        return logNodes.stream()
+                .filter(node -> isSlow(logNodes, node, LOG_ROUND_TRIP, scale)
+                        || (isSlow(logNodes, node, LOG_WRITE, scale) && !isDelayedByFollower(node, scale)))
+                .toList();
     }
 
     /** Includes the workers on the same hosts that reach half of the limits, so that a slow host causes one restart. */
-    public List<Session> findSlowWorkers() {
+    public List<WorkerSession> findSlowWorkers() {
         long nowMs = clock.getTimeMs();
-        List<String> slowHosts = findSlowNodes(workers, WORKER_SIGNALS, 1).stream()
+        List<String> slowHosts = workers.stream()
+                .filter(session -> isSlow(workers, session, WORKER_ROUND_TRIP, 1))
                 .filter(session -> !session.getLiveness().isWarmingUp(nowMs))
                 .map(Session::getHost)
                 .toList();
         return slowHosts.isEmpty()
                 ? List.of()
-                : findSlowNodes(workers, WORKER_SIGNALS, 0.5).stream()
+                : workers.stream()
+                        .filter(session -> isSlow(workers, session, WORKER_ROUND_TRIP, 0.5))
                         .filter(session -> slowHosts.contains(session.getHost()))
                         .toList();
     }
 
     /** Whether most busy workers answer slowly, so that the slowest one is no outlier. */
     public boolean areWorkersOverloaded() {
-        Signal signal = WORKER_SIGNALS.get(0);
+        Signal signal = WORKER_ROUND_TRIP;
         return computePeerDelayMs(workers, null, signal, clock.getTimeMs() - signal.periodMs()) >= signal.minSlowMs();
     }
 
     public boolean isLagging(Session session) {
         boolean logNode = session instanceof LogSession;
         long startMs = clock.getTimeMs() - DelayHistory.PERIOD_MS;
-        for (Signal signal : logNode ? LOG_SIGNALS : WORKER_SIGNALS) {
+        for (Signal signal : logNode ? LOG_SIGNALS : List.of(WORKER_ROUND_TRIP)) {
             double peerMs = computePeerDelayMs(logNode ? logNodes : workers, session, signal, startMs);
             if (signal.history().apply(session).computeMeanMs(startMs) > LAG_FACTOR * peerMs + signal.lagMarginMs()) {
                 return true;
@@ -106,29 +120,25 @@ public final class DelayMonitor {
         return false;
     }
 
-    /** A node has one probe in flight, so a pause is one sample. */
-    private void sendProbes(Collection<? extends Session> sessions, Predicate<Session> selection) {
-        Session.sendProbe(
-                sessions.stream()
-                        .filter(session -> !session.hasUnansweredProbe() && selection.test(session))
-                        .toList(),
-                new CoordinatorMessage.Probe(clock.getNanoTime()));
-    }
-
-    private List<Session> findSlowNodes(Collection<? extends Session> sessions, List<Signal> signals, double scale) {
-        List<Session> slow = new ArrayList<>();
-        for (Session session : sessions) {
-            if (session.isAlive() && signals.stream().anyMatch(signal -> isSlow(sessions, session, signal, scale))) {
-                slow.add(session);
-            }
+    /** A leader's writes wait for a quorum, so unless its disk is slow, it must also be an outlier among its followers. */
+    private boolean isDelayedByFollower(LogSession leader, double scale) {
+        long startMs = clock.getTimeMs() - LOG_WRITE.periodMs();
+        if (leader.getDiskDelays().computeSustainedMs(startMs) / scale >= LOG_WRITE.minSlowMs()) {
+            return false;
         }
-        return slow;
+        double limitMs = leader.getWriteDelays().computeSustainedMs(startMs) / LOG_WRITE.slowFactor();
+        long recentStartMs = clock.getTimeMs() - FOLLOWER_PERIOD_MS;
+        return logNodes.stream()
+                .filter(node -> node.isAlive() && node.isFollowerOf(leader))
+                .anyMatch(follower -> follower.getDiskDelays().computeMeanMs(recentStartMs)
+                                + follower.getRoundTrips().computeMeanMs(recentStartMs)
+                        > limitMs);
     }
 
     private boolean isSlow(Collection<? extends Session> sessions, Session session, Signal signal, double scale) {
         long startMs = clock.getTimeMs() - signal.periodMs();
         double delayMs = signal.history().apply(session).computeSustainedMs(startMs) / scale;
-        if (delayMs < signal.minSlowMs()) {
+        if (!session.isAlive() || delayMs < signal.minSlowMs()) {
             return false;
         }
         double peerMs = computePeerDelayMs(sessions, session, signal, startMs);

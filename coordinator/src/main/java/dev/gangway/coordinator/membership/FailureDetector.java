@@ -27,6 +27,14 @@ final class FailureDetector {
     private static final long WARM_UP_TIMEOUT_MS = 1_200;
     private static final long WARM_UP_TIMEOUT_PER_NODE_MS = 25;
 
+    /** The live sessions past two thirds of their timeout, and whether any of them has reached it. */
+    record Suspects(List<Session> sessions, boolean anyTimedOut) {
+        /** All suspects are lost with the first, so that a host or a partition causes one restart. */
+        List<Session> listSilent() {
+            return anyTimedOut ? sessions : List.of();
+        }
+    }
+
     private final LeaderClock clock;
     private final Map<String, RecentMaximum> gapsMsByHost = new TreeMap<>();
 
@@ -60,13 +68,9 @@ final class FailureDetector {
         return computeTimeoutMs(Math.max(gapsMs == null ? 0 : gapsMs.getMaximum(), findGapQuantileMs(0.75)));
     }
 
-    /**
-     * Returns the live sessions that have timed out. If there is one, the result includes the sessions that are about
-     * to time out, so that a host or a partition causes one restart rather than one for each node.
-     */
-    List<Session> findSilentSessions(Collection<Session> sessions) {
+    Suspects findSuspects(Collection<Session> sessions) {
         long nowMs = clock.getTimeMs();
-        List<Session> silent = new ArrayList<>();
+        List<Session> suspects = new ArrayList<>();
         boolean anyTimedOut = false;
         for (Session session : sessions) {
             Liveness liveness = session.getLiveness();
@@ -77,11 +81,11 @@ final class FailureDetector {
             }
             long timeoutMs = Math.max(getTimeoutMs(session.getHost()), findMinimumTimeoutMs(session, sessions, nowMs));
             if (3 * silenceMs >= 2 * timeoutMs) {
-                silent.add(session);
+                suspects.add(session);
                 anyTimedOut |= silenceMs >= timeoutMs;
             }
         }
-        return anyTimedOut ? silent : List.of();
+        return new Suspects(suspects, anyTimedOut);
     }
 
     private long findGapQuantileMs(double quantile) {
@@ -104,6 +108,10 @@ final class FailureDetector {
         long hostNodeCount = sessions.stream()
                 .filter(other -> other.getHost().equals(session.getHost()))
                 .count();
-        return (session.isBusy() ? WARM_UP_TIMEOUT_MS : IDLE_TIMEOUT_MS) + WARM_UP_TIMEOUT_PER_NODE_MS * hostNodeCount;
+        return computeWarmUpTimeoutMs(hostNodeCount) + (session.isBusy() ? 0 : IDLE_TIMEOUT_MS - WARM_UP_TIMEOUT_MS);
+    }
+
+    static long computeWarmUpTimeoutMs(long hostNodeCount) {
+        return WARM_UP_TIMEOUT_MS + WARM_UP_TIMEOUT_PER_NODE_MS * hostNodeCount;
     }
 }

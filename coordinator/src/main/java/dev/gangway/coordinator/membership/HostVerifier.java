@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Probes the other workers of a host on which one was lost, so that the restart deploys to no worker that is already
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  * freed its memory, and a worker that is idle or warming up has a longer silence timeout.
  *
  * <p>A verification ends when every worker has answered or closed its connection, or at a timeout. If none has answered
- * by then, all are lost.
+ * by then, all are lost. A host with a worker that is about to time out is probed early, so that both timeouts run at the same time.
  */
 final class HostVerifier {
     /** Once a worker has answered, the host runs, and its busiest workers are not worth a longer stall. */
@@ -38,6 +39,8 @@ final class HostVerifier {
     private final Consumer<List<Session>> completionListener;
     private final Map<String, Verification> verificationsByHost = new TreeMap<>();
 
+    private final Map<String, Long> earlyProbeTimesMs = new TreeMap<>();
+
     /** {@code completionListener} gets the lost workers, usually none, of each verification that ends. */
     HostVerifier(LeaderClock clock, FailureDetector detector, Consumer<List<Session>> completionListener) {
         this.clock = clock;
@@ -53,10 +56,23 @@ final class HostVerifier {
         return verificationsByHost.containsKey(host);
     }
 
+    /** Probes each of {@code suspectHosts} once while it stays suspect. {@code listWorkers} returns a host's live workers. */
+    void probeEarly(List<String> suspectHosts, Function<String, List<? extends Session>> listWorkers) {
+        earlyProbeTimesMs.keySet().retainAll(suspectHosts);
+        for (String host : suspectHosts) {
+            if (earlyProbeTimesMs.putIfAbsent(host, clock.getTimeMs()) == null) {
+                Session.sendProbeUnlessPending(listWorkers.apply(host), clock.getNanoTime());
+            }
+        }
+    }
+
     /** {@code workers} are the live ones of {@code host}, which is not being verified. */
     void verifyHost(String host, List<? extends Session> workers) {
         if (!workers.isEmpty()) {
-            Verification verification = new Verification(clock.getNanoTime(), clock.getTimeMs(), workers);
+            long earlyProbeMs = earlyProbeTimesMs.getOrDefault(host, clock.getTimeMs());
+            boolean silent = workers.stream().allMatch(worker -> worker.getLiveness().lastReceivedMs < earlyProbeMs);
+            Verification verification =
+                    new Verification(clock.getNanoTime(), silent ? earlyProbeMs : clock.getTimeMs(), workers);
             verificationsByHost.put(host, verification);
             Session.sendProbe(workers, new CoordinatorMessage.Probe(verification.startNs));
         }

@@ -16,6 +16,7 @@ public final class LogSession extends Session {
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of());
     private final DelayHistory writeDelays = new DelayHistory();
+    private final DelayHistory diskDelays = new DelayHistory();
     private long lastHeartbeatMs;
     private long lastSlowMs;
 
@@ -57,15 +58,34 @@ public final class LogSession extends Session {
         return writeDelays;
     }
 
+    /** The write delays as a follower, which include no other node's. */
+    DelayHistory getDiskDelays() {
+        return diskDelays;
+    }
+
     void sampleWriteDelay(long nowMs) {
         writeDelays.addSample(nowMs, (double) findWriteDelayMs(heartbeat));
+        diskDelays.addSample(nowMs, (double) findDelayMs(heartbeat, ShardReport.State.FOLLOWING));
+    }
+
+    boolean isFollowerOf(LogSession leader) {
+        return leader.heartbeat.shards().stream().anyMatch(led -> {
+            ShardReport own = findReport(led.shardId());
+            return led.state() == ShardReport.State.LEADING
+                    && own != null
+                    && own.state() == ShardReport.State.FOLLOWING;
+        });
     }
 
     /** The age of the oldest unfinished operation of a healthy replica. */
     private static long findWriteDelayMs(NodeMessage.LogHeartbeat heartbeat) {
+        return Math.max(
+                findDelayMs(heartbeat, ShardReport.State.FOLLOWING), findDelayMs(heartbeat, ShardReport.State.LEADING));
+    }
+
+    private static long findDelayMs(NodeMessage.LogHeartbeat heartbeat, ShardReport.State state) {
         return heartbeat.shards().stream()
-                .filter(report ->
-                        report.state() == ShardReport.State.FOLLOWING || report.state() == ShardReport.State.LEADING)
+                .filter(report -> report.state() == state)
                 .mapToLong(ShardReport::stalledMs)
                 .max()
                 .orElse(0);

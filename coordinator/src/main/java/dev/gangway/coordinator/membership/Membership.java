@@ -1,7 +1,6 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
-import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -9,9 +8,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,17 +17,14 @@ import org.slf4j.LoggerFactory;
 /**
  * The nodes that this leader can reach.
  *
- * <p>A node is <em>alive</em>, <em>awaited</em> or lost. An awaited node probably works but has no session: the
- * metadata says that it was in use when this term began, or it closed its connection because this process was paused or
- * slow. Nothing is decided against an awaited node until its grace period ends, so a coordinator failover restarts no
+ * <p>A node is <em>alive</em>, <em>awaited</em> or lost. Nothing is decided against one of the {@link AwaitedNodes} until its grace period ends, so a coordinator failover restarts no
  * group.
  */
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
-    private static final long GRACE_MS = 2_500;
-    private static final long MAX_INITIAL_GRACE_MS = 30_000;
+
     private static final long SESSION_TIMEOUT_MS = 20_000;
-    private static final long TRANSFER_TIMEOUT_MS = 1_000;
+
     private static final long DISCONNECTING_PAUSE_MS = 400;
 
     /** Receives the events of all sessions. */
@@ -58,12 +53,12 @@ public final class Membership {
     private final Exclusions exclusions;
     private final DelayMonitor delays;
     private final HostVerifier hostVerifier;
+    private final AwaitedNodes awaited;
+    private final IsolationDetector isolation;
     private final Map<String, Session> sessions = new TreeMap<>();
     private final Map<String, WorkerSession> workers = new TreeMap<>();
     private final Map<String, LogSession> logNodes = new TreeMap<>();
-    private final Set<String> awaitedNodeIds = new TreeSet<>();
-    private long graceEndMs = GRACE_MS;
-    private long transferDeadlineMs;
+
     private long lastWorkerJoinMs;
     private long lastMessageMs;
 
@@ -78,11 +73,8 @@ public final class Membership {
             declareLost(lost, "did not answer after another worker of its host was lost");
             listener.onHostVerified();
         });
-        Metadata metadata = store.getCommitted();
-        awaitedNodeIds.addAll(metadata.countUsedSlots().keySet());
-        metadata.getLogNodes().stream()
-                .filter(node -> node.info().alive())
-                .forEach(node -> awaitedNodeIds.add(node.id()));
+        awaited = new AwaitedNodes(clock, store.getCommitted());
+        isolation = new IsolationDetector(clock, listener::onIsolation);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
                 HeartbeatTimer.TICK_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
@@ -117,20 +109,19 @@ public final class Membership {
     }
 
     public boolean isAwaited(String nodeId) {
-        return awaitedNodeIds.contains(nodeId);
+        return awaited.getNodeIds().contains(nodeId);
     }
 
     /** Whether it is not yet known which workers are alive. */
     public boolean isAwaitingWorkers() {
-        return hostVerifier.isVerifying()
-                || awaitedNodeIds.stream()
-                        .anyMatch(nodeId -> store.getProposed().findLogNode(nodeId) == null);
+        return hostVerifier.isVerifying() || !awaited.getNodeIds().stream().allMatch(this::isLogNode);
     }
 
-    /** Whether nodes may be missing only because they have not yet found this leader. */
+    /** Whether nodes may be missing only because they have not yet found this leader, or cannot reach it. */
     public boolean isIncomplete() {
-        return !awaitedNodeIds.isEmpty()
-                || (clock.getTimeMs() < GRACE_MS
+        return !awaited.getNodeIds().isEmpty()
+                || isolation.isUndecided()
+                || (clock.getTimeMs() < AwaitedNodes.GRACE_MS
                         && workers.size() < store.getProposed().getWorkers().size());
     }
 
@@ -150,7 +141,7 @@ public final class Membership {
 
     /** Ends the grace period of one node, because another node has seen it fail. */
     public void stopAwaiting(String nodeId, String cause) {
-        if (awaitedNodeIds.remove(nodeId)) {
+        if (awaited.removeNode(nodeId)) {
             listener.onLoss(List.of(nodeId), cause);
         }
     }
@@ -173,13 +164,18 @@ public final class Membership {
         }
         addSession(session);
         session.sendMessage(new CoordinatorMessage.Heartbeat(clock.getWallClockMs(), false));
-        if (awaitedNodeIds.remove(session.getNodeId()) && nowMs < MAX_INITIAL_GRACE_MS) {
-            graceEndMs = Math.max(graceEndMs, nowMs + GRACE_MS);
-            if (session.isBusy()) {
-                session.getLiveness().markResumed();
-            }
-        }
+        awaited.recordRegistration(session);
         listener.onRegistration(session);
+    }
+
+    /** {@code nodeIds} have recently tried another coordinator. */
+    public void handleRedirects(List<String> nodeIds) {
+        long silentSinceMs = clock.getTimeMs() - FailureDetector.BASE_TIMEOUT_MS;
+        if (nodeIds.stream()
+                .map(sessions::get)
+                .anyMatch(session -> session == null || session.getLiveness().lastReceivedMs <= silentSinceMs)) {
+            isolation.recordUnreachableNode();
+        }
     }
 
     /** Ends the term: sends every node to the next leader. */
@@ -218,7 +214,7 @@ public final class Membership {
 
             @Override
             public void onClose() {
-                handleClose(session, clock.getRecentPauseMs(GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS);
+                handleClose(session, clock.getRecentPauseMs(AwaitedNodes.GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS);
             }
         });
     }
@@ -263,8 +259,7 @@ public final class Membership {
             return;
         }
         if (reconnectExpected) {
-            awaitedNodeIds.add(session.getNodeId());
-            graceEndMs = Math.max(graceEndMs, clock.getTimeMs() + GRACE_MS);
+            awaited.awaitReconnection(session);
         } else {
             if (!verifying) {
                 verifyHost(session);
@@ -288,17 +283,28 @@ public final class Membership {
     }
 
     private void detectFailures() {
+        FailureDetector.Suspects suspects = detector.findSuspects(sessions.values());
+        hostVerifier.probeEarly(
+                suspects.sessions().stream()
+                        .filter(WorkerSession.class::isInstance)
+                        .map(Session::getHost)
+                        .distinct()
+                        .toList(),
+                this::listLiveWorkers);
+        List<Session> silent = suspects.listSilent();
+        List<String> overdue = awaited.findOverdueNodes(sessions.values());
+        isolation.checkIsolation(
+                countNodes(silent, overdue, nodeId -> true),
+                countNodes(silent, overdue, this::isLogNode),
+                clock.getTimeMs() - lastMessageMs > AwaitedNodes.GRACE_MS
+                        && !store.getProposed().getLogNodes().isEmpty());
+        if (!isolation.isUndecided()) {
+            declareFailures(silent, overdue);
+        }
         hostVerifier.checkTimeouts();
-        long nowMs = clock.getTimeMs();
-        List<Session> silent = detector.findSilentSessions(sessions.values());
-        List<String> overdue = nowMs >= graceEndMs ? List.copyOf(awaitedNodeIds) : List.of();
-        if (nowMs < transferDeadlineMs) {
-            return;
-        }
-        if (isIsolated(silent.size(), overdue.size(), nowMs) && listener.onIsolation()) {
-            transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
-            return;
-        }
+    }
+
+    private void declareFailures(List<Session> silent, List<String> overdue) {
         if (!silent.isEmpty()) {
             declareLost(
                     silent,
@@ -307,9 +313,10 @@ public final class Membership {
             silent.forEach(this::verifyHost);
         }
         if (!overdue.isEmpty()) {
-            awaitedNodeIds.clear();
+            overdue.forEach(awaited::removeNode);
             listener.onLoss(overdue, "did not register with the active coordinator");
         }
+        long nowMs = clock.getTimeMs();
         sessions.values().stream()
                 .filter(session ->
                         nowMs - session.getLiveness().lastReceivedMs > SESSION_TIMEOUT_MS && !session.isAlive())
@@ -317,14 +324,19 @@ public final class Membership {
                 .forEach(this::removeSession);
     }
 
-    /** Whether more than half of the nodes would be lost at once, or no message has arrived for {@link #GRACE_MS}. */
-    private boolean isIsolated(int silentCount, int overdueCount, long nowMs) {
-        if (silentCount + overdueCount == 0) {
-            return nowMs - lastMessageMs > GRACE_MS
-                    && !store.getProposed().getLogNodes().isEmpty();
-        }
-        long responsiveCount =
-                sessions.values().stream().filter(Session::isAlive).count() - silentCount;
-        return responsiveCount < silentCount + overdueCount;
+    private IsolationDetector.NodeCounts countNodes(
+            List<Session> silent, List<String> overdue, Predicate<String> selection) {
+        long liveCount = sessions.values().stream()
+                .filter(session -> session.isAlive() && selection.test(session.getNodeId()))
+                .count();
+        long silentCount =
+                silent.stream().map(Session::getNodeId).filter(selection).count();
+        return new IsolationDetector.NodeCounts(
+                liveCount - silentCount,
+                silentCount + overdue.stream().filter(selection).count());
+    }
+
+    private boolean isLogNode(String nodeId) {
+        return store.getProposed().findLogNode(nodeId) != null;
     }
 }

@@ -127,7 +127,7 @@ public final class NodeConnection implements Connection.Listener {
     }
 
     /** The handler is not told. */
-    void close() {
+    public void close() {
         ended = true;
         connection.close();
     }

@@ -46,6 +46,8 @@ final class NodeMessageValidator {
                     && isName(node.host())
                     && isAddress(node.address())
                     && isAddress(node.kafkaAddress());
+        } else if (message instanceof NodeMessage.RedirectReport report) {
+            return hasNoNull(report.redirectedNodeIds());
         } else if (message instanceof NodeMessage.AttemptFailed failure) {
             return failure.reason() != null;
         } else if (message instanceof NodeMessage.CreateTopic request) {

@@ -2,11 +2,12 @@ package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +28,25 @@ public final class NodeRedirector {
     private static final long RETURN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_TRACKED_NODE_COUNT = 4096;
 
+    private final String nodeId;
+    private final Environment environment;
     private final EventLoop loop;
     private final Supplier<@Nullable Address> leaderAddress;
-    private final Set<String> redirectedNodeIds = new HashSet<>();
+    private final Set<String> redirectedNodeIds = new TreeSet<>();
     private final List<NodeConnection> delayedConnections = new ArrayList<>();
     private EventLoop.@Nullable Timer delayTimer;
 
     /** {@code leaderAddress} returns the address of another coordinator that is active, or null. */
-    public NodeRedirector(EventLoop loop, Supplier<@Nullable Address> leaderAddress) {
-        this.loop = loop;
+    public NodeRedirector(String nodeId, Environment environment, Supplier<@Nullable Address> leaderAddress) {
+        this.nodeId = nodeId;
+        this.environment = environment;
+        loop = environment.loop();
         this.leaderAddress = leaderAddress;
     }
 
     public void redirectNode(NodeConnection connection, NodeMessage.Registration registration) {
         if (redirectedNodeIds.isEmpty()) {
-            loop.scheduleTask(RETURN_PERIOD_NS, redirectedNodeIds::clear);
+            loop.scheduleTask(RETURN_PERIOD_NS, this::reportRedirects);
         }
         boolean returned =
                 redirectedNodeIds.size() < MAX_TRACKED_NODE_COUNT && !redirectedNodeIds.add(registration.nodeId());
@@ -69,6 +74,16 @@ public final class NodeRedirector {
             redirectedNodeIds.clear();
             answerDelayedNodes(active);
         }
+    }
+
+    /** The leader learns which nodes run, in case that they cannot reach it. */
+    private void reportRedirects() {
+        Address address = leaderAddress.get();
+        if (address != null && !redirectedNodeIds.isEmpty()) {
+            RedirectReporter.sendReport(
+                    environment, address, new NodeMessage.RedirectReport(nodeId, List.copyOf(redirectedNodeIds)));
+        }
+        redirectedNodeIds.clear();
     }
 
     private void delayAnswer(NodeConnection connection) {

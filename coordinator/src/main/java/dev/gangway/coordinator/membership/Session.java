@@ -59,6 +59,15 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         sendToAll(sessions, probe);
     }
 
+    /** Keeps one probe in flight for each session, so that a pause is one sample of its round trip. */
+    static void sendProbeUnlessPending(Collection<? extends Session> sessions, long timeNs) {
+        sendProbe(
+                sessions.stream()
+                        .filter((Session session) -> session.unansweredProbeCount == 0)
+                        .toList(),
+                new CoordinatorMessage.Probe(timeNs));
+    }
+
     private static void sendToAll(Collection<? extends Session> sessions, CoordinatorMessage message) {
         if (sessions.isEmpty()) {
             return;
@@ -110,10 +119,6 @@ public abstract sealed class Session permits WorkerSession, LogSession {
 
     final DelayHistory getRoundTrips() {
         return roundTrips;
-    }
-
-    final boolean hasUnansweredProbe() {
-        return unansweredProbeCount > 0;
     }
 
     final void recordProbeReply(long nowMs, long roundTripNs) {

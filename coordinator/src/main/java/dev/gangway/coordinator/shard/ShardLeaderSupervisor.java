@@ -4,7 +4,6 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
-import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -62,6 +61,7 @@ public final class ShardLeaderSupervisor {
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
+    private final BacklogDetector backlogs;
     private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
     private final Map<String, Long> lastDownMsByNode = new HashMap<>();
 
@@ -70,6 +70,7 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
+        backlogs = new BacklogDetector(clock, store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, () -> {
             excludeSlowLeaders();
             superviseLeaders();
@@ -107,7 +108,7 @@ public final class ShardLeaderSupervisor {
     }
 
     private void excludeSlowLeaders() {
-        for (Session node : membership.getDelays().findSlowLogNodes()) {
+        for (LogSession node : membership.getDelays().findSlowLogNodes(backlogs.hasRecentBacklog())) {
             String nodeId = node.getNodeId();
             if (isAcceptableLeader(nodeId)
                     && membership.getExclusions().mayExcludeSlowNode(membership.getLogNodes())

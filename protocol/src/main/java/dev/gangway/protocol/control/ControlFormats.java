@@ -19,7 +19,7 @@ import dev.gangway.protocol.wire.BinaryFormat;
  * {@link #VERSION}.
  */
 final class ControlFormats {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
             SourceCheckpoint.class,

@@ -29,9 +29,10 @@ public sealed interface NodeMessage {
                     DeleteTopic.class,
                     StoreMembership.class,
                     Reconnecting.class,
-                    Restored.class));
+                    Restored.class,
+                    RedirectReport.class));
 
-    /** The first message of a session. */
+    /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
         String nodeId();
     }
@@ -69,6 +70,13 @@ public sealed interface NodeMessage {
             Address kafkaAddress,
             @Nullable String clusterId)
             implements Registration {}
+
+    /**
+     * The only message of a connection from the inactive coordinator {@code nodeId}. It opens no session.
+     *
+     * @param redirectedNodeIds the nodes that have recently tried that coordinator, and so are running
+     */
+    record RedirectReport(String nodeId, List<String> redirectedNodeIds) implements Registration {}
 
     /** Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, or less often while the worker holds no attempt. */
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}

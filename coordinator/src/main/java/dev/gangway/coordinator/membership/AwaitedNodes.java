@@ -1,0 +1,90 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.Metadata;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The nodes that probably work but have no session: the metadata says that they were in use when this term began, or
+ * they closed their connection because this process was paused or slow. Their common grace period starts again whenever
+ * one of them registers.
+ */
+final class AwaitedNodes {
+    static final long GRACE_MS = 2_500;
+
+    private static final long MAX_INITIAL_GRACE_MS = 30_000;
+    private static final double SLOW_ROUND_TRIP_MS = 40;
+
+    private final LeaderClock clock;
+
+    private final Map<String, String> hostsByNodeId = new TreeMap<>();
+    private long graceStartMs;
+    private int resumedWorkerCount;
+
+    AwaitedNodes(LeaderClock clock, Metadata metadata) {
+        this.clock = clock;
+
+        Set<String> usedWorkerIds = metadata.countUsedSlots().keySet();
+        metadata.getWorkers().stream()
+                .filter(worker -> usedWorkerIds.contains(worker.id()))
+                .forEach(worker -> hostsByNodeId.put(worker.id(), worker.host()));
+        metadata.getLogNodes().stream()
+                .filter(node -> node.info().alive())
+                .forEach(node -> hostsByNodeId.put(node.id(), node.host()));
+    }
+
+    Set<String> getNodeIds() {
+        return Collections.unmodifiableSet(hostsByNodeId.keySet());
+    }
+
+    void awaitReconnection(Session session) {
+        hostsByNodeId.put(session.getNodeId(), session.getHost());
+        graceStartMs = clock.getTimeMs();
+        resumedWorkerCount = 0;
+    }
+
+    void recordRegistration(Session session) {
+        if (removeNode(session.getNodeId()) && clock.getTimeMs() < MAX_INITIAL_GRACE_MS) {
+            graceStartMs = clock.getTimeMs();
+            if (session.isBusy()) {
+                session.getLiveness().markResumed();
+                resumedWorkerCount += session instanceof WorkerSession ? 1 : 0;
+            }
+        }
+    }
+
+    /** Returns whether the node was awaited. */
+    boolean removeNode(String nodeId) {
+        return hostsByNodeId.remove(nodeId) != null;
+    }
+
+    /** Returns all awaited nodes once the grace period has ended, so that they cause one restart. */
+    List<String> findOverdueNodes(Collection<Session> sessions) {
+        return !hostsByNodeId.isEmpty() && clock.getTimeMs() - graceStartMs >= computeGraceMs(sessions)
+                ? List.copyOf(hostsByNodeId.keySet())
+                : List.of();
+    }
+
+    /**
+     * Once workers have registered with their tasks, the cluster is not starting. A live node then needs at most one
+     * more second, which it spends on the former leader, unless its host is overloaded. So if no registered node shares a
+     * host with an awaited one or answers slowly, the timeout is that of nodes that have just registered.
+     */
+    private long computeGraceMs(Collection<Session> sessions) {
+        boolean mayBeDelayed = resumedWorkerCount < hostsByNodeId.size()
+                || sessions.stream()
+                        .anyMatch(session -> hostsByNodeId.containsValue(session.getHost()) || answersSlowly(session));
+        return mayBeDelayed
+                ? GRACE_MS
+                : Math.min(GRACE_MS, FailureDetector.computeWarmUpTimeoutMs(hostsByNodeId.size()));
+    }
+
+    private boolean answersSlowly(Session session) {
+        return session.getRoundTrips().computeMeanMs(graceStartMs) >= SLOW_ROUND_TRIP_MS;
+    }
+}

@@ -1,0 +1,63 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides whether the loss of most nodes is this leader's own isolation, and then transfers leadership.
+ *
+ * <p>A leader that still receives from most log nodes cannot tell paused workers from partitioned ones. Partitioned
+ * workers try the other coordinators, which report them, so it waits for such a report before it declares them lost.
+ */
+final class IsolationDetector {
+    private static final long TRANSFER_TIMEOUT_MS = 1_000;
+
+    /** A node leaves a silent coordinator within 1 s, and the next one reports it within 500 ms. */
+    private static final long REPORT_TIMEOUT_MS = 2_000;
+
+    private static final long NOT_WAITING = -1;
+
+    /** How many nodes still send messages, and how many are about to be declared lost. */
+    record NodeCounts(long responsiveCount, long missingCount) {}
+
+    private final LeaderClock clock;
+    private final BooleanSupplier transferLeadership;
+    private long transferDeadlineMs;
+    private long reportDeadlineMs = NOT_WAITING;
+    private long reportExpiryMs;
+
+    /** {@code transferLeadership} returns whether it has asked another coordinator to lead. */
+    IsolationDetector(LeaderClock clock, BooleanSupplier transferLeadership) {
+        this.clock = clock;
+        this.transferLeadership = transferLeadership;
+    }
+
+    /** Another coordinator has received from a node that is silent here. */
+    void recordUnreachableNode() {
+        reportExpiryMs = clock.getTimeMs() + REPORT_TIMEOUT_MS;
+    }
+
+    /** Whether no node may be declared lost yet. */
+    boolean isUndecided() {
+        return clock.getTimeMs() < Math.max(transferDeadlineMs, reportDeadlineMs);
+    }
+
+    /** {@code idle} is whether nodes are known, but none has sent a message for the grace period. */
+    void checkIsolation(NodeCounts allNodes, NodeCounts logNodes, boolean idle) {
+        long nowMs = clock.getTimeMs();
+        if (allNodes.missingCount() == 0) {
+            reportDeadlineMs = NOT_WAITING;
+        }
+        boolean inMinority = allNodes.missingCount() == 0 ? idle : allNodes.responsiveCount() < allNodes.missingCount();
+        if (!inMinority || nowMs < transferDeadlineMs) {
+            return;
+        }
+        if (logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
+            if (transferLeadership.getAsBoolean()) {
+                transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
+            }
+        } else if (reportDeadlineMs == NOT_WAITING) {
+            reportDeadlineMs = nowMs + REPORT_TIMEOUT_MS;
+        }
+    }
+}
