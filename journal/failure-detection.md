@@ -83,7 +83,8 @@ The planner also computed the balanced placement four times a second on the coor
 
 ## Paused workers, or an isolated leader
 
-With 150 workers and 18 log nodes, a pause of all workers made two leaders in turn transfer leadership. This section's changes were tested in simulation only.
+With 150 workers and 18 log nodes, a pause of all workers made two leaders in turn transfer leadership. The changes of this section and the next two were not measured on several hosts.
+They were tested in simulation, and one local pause of eight workers for 15 s, without input, moved no leadership.
 
 | if the leader still receives from most log nodes | result |
 |---|---|
