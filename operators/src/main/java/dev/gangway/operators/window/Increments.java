@@ -25,16 +25,11 @@ final class Increments {
         return first + second + 2;
     }
 
-    static long getCount(long increment) {
-        return isLate(increment) ? 1 : (increment >>> 1) + 1;
+    static long getOnTimeCount(long onTimeIncrement) {
+        return (onTimeIncrement >>> 1) + 1;
     }
 
-    /** 0 for a late event. */
-    static long getOnTimeCount(long increment) {
-        return isLate(increment) ? 0 : (increment >>> 1) + 1;
-    }
-
-    static long getLatenessMs(long increment) {
-        return isLate(increment) ? increment >>> 1 : 0;
+    static long getLatenessMs(long lateIncrement) {
+        return lateIncrement >>> 1;
     }
 }

@@ -6,60 +6,70 @@ import java.util.Arrays;
 import java.util.TreeMap;
 
 /**
- * The record addresses of counted late entries, by the start of their event time's slide. The log is ordered by
- * effective time, but a late event leaves a window by its event time.
+ * The counts of late events by the start of their event time's slide, since a late event leaves a window by its event
+ * time. Events of a frequent key share a sum, so that a hot key takes no memory per late event. Each sum holds a
+ * reference to its key's record.
  */
 final class LateEntryIndex {
     /** A list, its tree node and its boxed key. */
     private static final int LIST_OVERHEAD_BYTES = 104;
 
-    /** Addresses in the order of their entries in the log. */
-    private static final class AddressList {
-        int[] addresses = new int[2];
+    /** The number of newest sums that are searched for a key. A key that is absent from them is not frequent. */
+    private static final int SEARCHED_SUM_COUNT = 8;
+
+    /** A sum has a signed count in its upper half, and a record's address in its lower half. */
+    private static final class SumList {
+        long[] sums = new long[1];
         int length;
 
         long getMemoryBytes() {
-            return LIST_OVERHEAD_BYTES + (long) addresses.length * Integer.BYTES;
+            return LIST_OVERHEAD_BYTES + (long) sums.length * Long.BYTES;
         }
     }
 
+    private final EntryBatch batch = WindowScratch.getCurrent().batch;
     private final CountRecords records;
+    private final KeyIndex keys;
     private final MemoryAccount memory;
-    private final TreeMap<Long, AddressList> listsByEventTime = new TreeMap<>();
+    private final TreeMap<Long, SumList> listsByEventTime = new TreeMap<>();
 
-    LateEntryIndex(CountRecords records, MemoryAccount memory) {
+    LateEntryIndex(CountRecords records, KeyIndex keys, MemoryAccount memory) {
         this.records = records;
+        this.keys = keys;
         this.memory = memory;
     }
 
-    void addEntry(long eventTime, int address) {
-        AddressList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new AddressList());
+    /** {@code delta} is 1 for an event, and -1 to undo one. */
+    void addEvent(long eventTime, int address, int delta) {
+        SumList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new SumList());
+        long addend = (long) delta << Integer.SIZE;
+        for (int index = list.length - 1; index >= Math.max(0, list.length - SEARCHED_SUM_COUNT); index--) {
+            if ((int) list.sums[index] == address && Math.abs(getCount(list.sums[index])) < Integer.MAX_VALUE) {
+                list.sums[index] += addend;
+                return;
+            }
+        }
         if (list.length == 0) {
             memory.addBytes(list.getMemoryBytes());
-        } else if (list.length == list.addresses.length) {
-            list.addresses = Arrays.copyOf(list.addresses, 2 * list.length);
-            memory.addBytes((long) list.length * Integer.BYTES);
+        } else if (list.length == list.sums.length) {
+            list.sums = Arrays.copyOf(list.sums, 2 * list.length);
+            memory.addBytes((long) list.length * Long.BYTES);
         }
-        list.addresses[list.length++] = address;
+        list.sums[list.length++] = addend | address;
+        records.addReferences(address, 1);
     }
 
-    /**
-     * Removes the newest entry of {@code eventTime}. A rewind calls it once for each of the log's last late entries.
-     */
-    void removeLastEntry(long eventTime) {
-        AddressList list = listsByEventTime.get(eventTime);
-        if (list == null) {
-            throw new IllegalStateException("no late entry has eventTime=" + eventTime);
-        }
-        if (--list.length == 0) {
-            listsByEventTime.remove(eventTime);
-            memory.addBytes(-list.getMemoryBytes());
-        }
-    }
-
-    void removeEntriesBefore(long eventTime) {
+    void removeEventsBefore(long eventTime) {
         while (!listsByEventTime.isEmpty() && listsByEventTime.firstKey() < eventTime) {
-            memory.addBytes(-listsByEventTime.pollFirstEntry().getValue().getMemoryBytes());
+            SumList list = listsByEventTime.pollFirstEntry().getValue();
+            for (int start = 0; start < list.length; start += EntryBatch.CAPACITY) {
+                int addressCount = Math.min(EntryBatch.CAPACITY, list.length - start);
+                for (int index = 0; index < addressCount; index++) {
+                    batch.addresses[index] = (int) list.sums[start + index];
+                }
+                keys.releaseRecords(batch, addressCount);
+            }
+            memory.addBytes(-list.getMemoryBytes());
         }
     }
 
@@ -70,17 +80,21 @@ final class LateEntryIndex {
     }
 
     /**
-     * Adds {@code delta} to a count for each entry with an event time in {@code [fromTime, toTime)}; returns their
-     * number.
+     * Adds {@code delta} to a count for each event with an event time in {@code [fromTime, toTime)}. Returns the number
+     * of sums.
      */
     long addToCounts(long fromTime, long toTime, int sizeIndex, int delta) {
-        long entryCount = 0;
-        for (AddressList list : listsByEventTime.subMap(fromTime, toTime).values()) {
+        long sumCount = 0;
+        for (SumList list : listsByEventTime.subMap(fromTime, toTime).values()) {
             for (int index = 0; index < list.length; index++) {
-                records.addCount(list.addresses[index], sizeIndex, delta);
+                records.addCount((int) list.sums[index], sizeIndex, delta * getCount(list.sums[index]));
             }
-            entryCount += list.length;
+            sumCount += list.length;
         }
-        return entryCount;
+        return sumCount;
+    }
+
+    private static long getCount(long sum) {
+        return sum >> Integer.SIZE;
     }
 }

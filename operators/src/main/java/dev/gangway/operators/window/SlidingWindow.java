@@ -7,15 +7,16 @@ import java.util.Arrays;
  * Moves a window end over a key group's entries, forwards or backwards, and updates the counts.
  *
  * <p>Invariant: a key's count for size S is the sum of its entries with an effective time below {@code windowEnd} and
- * an event time of at least {@code windowEnd - S}. One cursor is at the first entry that was not added, and one for
- * each size at the first that has not expired. Those skip late entries, which expire through the
+ * an event time of at least {@code windowEnd - S}. Each log has a cursor at its first entry that was not added. For
+ * each size, one is at the first on-time entry that has not expired; late entries expire through the
  * {@link LateEntryIndex}. Window ends and sizes are multiples of the slide.
  */
 final class SlidingWindow {
     private final CountRecords records;
     private final long[] sizesMs;
     private final int largestSizeIndex;
-    private final WindowLog.Cursor addCursor;
+    private final WindowLog.Cursor onTimeCursor;
+    private final WindowLog.Cursor lateCursor;
     private final WindowLog.Cursor[] expiryCursors;
 
     private final LateEntryIndex lateEntries;
@@ -30,7 +31,8 @@ final class SlidingWindow {
     private long work;
 
     SlidingWindow(
-            WindowLog log,
+            WindowLog onTimeLog,
+            WindowLog lateLog,
             CountRecords records,
             LateEntryIndex lateEntries,
             long[] sizesMs,
@@ -41,10 +43,11 @@ final class SlidingWindow {
         this.sizesMs = sizesMs;
         this.largestSizeIndex = largestSizeIndex;
         this.windowEnd = windowEnd;
-        addCursor = log.createCursor();
+        onTimeCursor = onTimeLog.getAddCursor();
+        lateCursor = lateLog.getAddCursor();
 
         expiryCursors = new WindowLog.Cursor[sizesMs.length];
-        Arrays.setAll(expiryCursors, unused -> log.createCursor());
+        Arrays.setAll(expiryCursors, unused -> onTimeLog.createCursor());
         earliestLateTimes = new long[sizesMs.length];
         Arrays.fill(earliestLateTimes, EntryCursor.END_TIME);
         prefetchedCounts = new int[sizesMs.length];
@@ -54,26 +57,19 @@ final class SlidingWindow {
         return windowEnd;
     }
 
-    /** The position of the first entry that was not added. */
-    long getAddPosition() {
-        return addCursor.getPosition();
-    }
-
     /** The number of times that an entry or a record was visited. */
     long getWork() {
         return work;
     }
 
-    /**
-     * False only if all counts are 0. An expired late entry keeps it true until its effective time leaves the window.
-     */
+    /** False only if all counts are 0. */
     boolean hasCounts() {
-        return expiryCursors[largestSizeIndex].getTime() < windowEnd;
+        return expiryCursors[largestSizeIndex].getTime() < windowEnd || earliestLateTimes[largestSizeIndex] < windowEnd;
     }
 
     /** No count changes while the window end is at most the returned time. */
     long findNextChangeTime() {
-        long changeTime = addCursor.getTime();
+        long changeTime = Math.min(onTimeCursor.getTime(), lateCursor.getTime());
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             long earliestTime = Math.min(expiryCursors[sizeIndex].getTime(), earliestLateTimes[sizeIndex]);
             changeTime = Math.min(changeTime, earliestTime + sizesMs[sizeIndex]);
@@ -81,17 +77,19 @@ final class SlidingWindow {
         return changeTime;
     }
 
-    /** Call it after entries were appended to the log. */
+    /** Call it after entries were appended to the logs. */
     void resumeCursors() {
-        addCursor.resumeAtEnd();
+        onTimeCursor.resumeAtEnd();
+        lateCursor.resumeAtEnd();
         for (EntryCursor cursor : expiryCursors) {
             cursor.resumeAtEnd();
         }
     }
 
-    /** Call it after the log was truncated at or after the window end. */
+    /** Call it after the logs were truncated at or after the window end. */
     void seekCursors() {
-        addCursor.seekTime(windowEnd);
+        onTimeCursor.seekTime(windowEnd);
+        lateCursor.seekTime(windowEnd);
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             expiryCursors[sizeIndex].seekTime(windowEnd - sizesMs[sizeIndex]);
             earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowEnd - sizesMs[sizeIndex]);
@@ -100,7 +98,7 @@ final class SlidingWindow {
 
     /** Removes the late entries that no window at or after {@code minWindowEnd} counts. */
     void releaseBefore(long minWindowEnd) {
-        lateEntries.removeEntriesBefore(minWindowEnd - sizesMs[largestSizeIndex]);
+        lateEntries.removeEventsBefore(minWindowEnd - sizesMs[largestSizeIndex]);
     }
 
     /** Moves the window end forwards to a time that is at most {@link #findNextChangeTime}. */
@@ -135,19 +133,16 @@ final class SlidingWindow {
         work += records.writeAllRows(largestSizeIndex, windowEnd, rows);
     }
 
-    /** Moves the window end backwards. The log must still have the entries of that window. */
+    /** Moves the window end backwards. The logs must still have the entries of that window. */
     void rewindTo(long newWindowEnd) {
-        for (addCursor.seekTime(newWindowEnd); addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
-            long increment = addCursor.getIncrement();
-            long eventTime = addCursor.getTime() - Increments.getLatenessMs(increment);
-            for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-                if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                    records.addCount(addCursor.getAddress(), sizeIndex, -Increments.getCount(increment));
-                }
-            }
-            if (Increments.isLate(increment)) {
-                lateEntries.removeLastEntry(eventTime);
-            }
+        for (onTimeCursor.seekTime(newWindowEnd); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
+            addToWindows(
+                    onTimeCursor.getTime(),
+                    onTimeCursor.getAddress(),
+                    -Increments.getOnTimeCount(onTimeCursor.getIncrement()));
+        }
+        for (lateCursor.seekTime(newWindowEnd); lateCursor.getTime() < windowEnd; lateCursor.moveToNext()) {
+            addLateEntry(-1);
         }
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             long newStart = newWindowEnd - sizesMs[sizeIndex];
@@ -180,29 +175,43 @@ final class SlidingWindow {
     /** Returns the number of addresses that it marked and stored in {@link WindowScratch#markedAddresses}. */
     private int addEntries(boolean mark, WindowScratch scratch) {
         int markedCount = 0;
-        for (; addCursor.getTime() < windowEnd; addCursor.moveToNext()) {
-            int address = addCursor.getAddress();
-            if (Increments.isLate(addCursor.getIncrement())) {
-                addLateEntry();
-            } else {
-                records.addToAllCounts(address, Increments.getOnTimeCount(addCursor.getIncrement()));
-            }
-            if (mark) {
-                scratch.setMarkedAddress(markedCount, address);
-                markedCount += records.markRecord(address);
-            }
+        for (; onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
+            int address = onTimeCursor.getAddress();
+            records.addToAllCounts(address, Increments.getOnTimeCount(onTimeCursor.getIncrement()));
+            markedCount += mark ? markRecord(address, markedCount, scratch) : 0;
+            work++;
+        }
+        for (; lateCursor.getTime() < windowEnd; lateCursor.moveToNext()) {
+            addLateEntry(1);
+            markedCount += mark ? markRecord(lateCursor.getAddress(), markedCount, scratch) : 0;
             work++;
         }
         return markedCount;
     }
 
-    private void addLateEntry() {
-        long eventTime = addCursor.getTime() - Increments.getLatenessMs(addCursor.getIncrement());
-        lateEntries.addEntry(eventTime, addCursor.getAddress());
+    /** Returns 1 if the record had no mark, and otherwise 0. */
+    private int markRecord(int address, int markedCount, WindowScratch scratch) {
+        scratch.setMarkedAddress(markedCount, address);
+        return records.markRecord(address);
+    }
+
+    /** Adds the entry at {@link #lateCursor}, or undoes it if {@code delta} is -1. */
+    private void addLateEntry(int delta) {
+        long eventTime = lateCursor.getTime() - Increments.getLatenessMs(lateCursor.getIncrement());
+        lateEntries.addEvent(eventTime, lateCursor.getAddress(), delta);
+        addToWindows(eventTime, lateCursor.getAddress(), delta);
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                records.addCount(addCursor.getAddress(), sizeIndex, 1);
                 earliestLateTimes[sizeIndex] = Math.min(earliestLateTimes[sizeIndex], eventTime);
+            }
+        }
+    }
+
+    /** Adds {@code delta} to the count of each size whose window starts at or before {@code eventTime}. */
+    private void addToWindows(long eventTime, int address, long delta) {
+        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
+            if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
+                records.addCount(address, sizeIndex, delta);
             }
         }
     }

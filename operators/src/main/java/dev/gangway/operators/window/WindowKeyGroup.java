@@ -3,7 +3,6 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.CountRowEncoder;
 import dev.gangway.operators.state.ChangelogReader;
-import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
@@ -36,9 +35,11 @@ public final class WindowKeyGroup implements KeyGroupState {
     private final CountRowEncoder rowEncoder;
     private final MemoryAccount memory;
     private final PendingBatches pendingBatches;
-    private final WindowLog log;
-    private final WindowLog.Cursor releaseCursor;
-    private final CountRecords records;
+    private final WindowLog onTimeLog;
+
+    /** Needed only for an undo: {@link LateEntryIndex} expires the late events. */
+    private final WindowLog lateLog;
+
     private final KeyIndex keys;
     private final SlidingWindow slidingWindow;
 
@@ -49,9 +50,6 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** The entries that a window below this end would need may have been freed. */
     private long minWindowEnd = Long.MIN_VALUE;
-
-    /** {@link #emitRows} has nothing to do for the entries below this position until their slide ends. */
-    private long settledPosition;
 
     private long appendedCount;
     private long rowCount;
@@ -74,14 +72,15 @@ public final class WindowKeyGroup implements KeyGroupState {
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
         memory = parentMemory.createChild();
         pendingBatches = new PendingBatches(memory);
-        log = new WindowLog(memory);
-        releaseCursor = log.createCursor();
-        records = new CountRecords(sizesMs.length, memory);
+        CountRecords records = new CountRecords(sizesMs.length, memory);
         keys = new KeyIndex(records, memory);
+        onTimeLog = new WindowLog(keys, memory);
+        lateLog = new WindowLog(keys, memory);
         slidingWindow = new SlidingWindow(
-                log,
+                onTimeLog,
+                lateLog,
                 records,
-                new LateEntryIndex(records, memory),
+                new LateEntryIndex(records, keys, memory),
                 sizesMs,
                 largestSizeIndex,
                 slide.findStart(Watermarks.MIN));
@@ -142,7 +141,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         return emitThrough(watermark, workLimit, rows);
     }
 
-    /** Requires that the log has all entries below {@code watermark}. */
+    /** Requires that the logs have all entries below {@code watermark}. */
     private boolean emitThrough(long watermark, long workLimit, BatchSink rows) {
         long targetEnd = slide.findStart(watermark);
         long suppressedThrough = Math.max(emittedThrough, incompleteThrough);
@@ -153,9 +152,8 @@ public final class WindowKeyGroup implements KeyGroupState {
         }
         slidingWindow.skipTo(Math.max(targetEnd, slidingWindow.getWindowEnd()));
         emittedThrough = Math.max(emittedThrough, watermark);
-        if (log.getLastTime() < watermark) {
-            settledPosition = log.getTailPosition();
-        }
+        onTimeLog.markSettled(watermark);
+        lateLog.markSettled(watermark);
         return true;
     }
 
@@ -170,16 +168,16 @@ public final class WindowKeyGroup implements KeyGroupState {
             slidingWindow.rewindTo(windowEnd);
         }
         this.emittedThrough = emittedThrough;
-        settledPosition = 0;
+        onTimeLog.clearSettled();
+        lateLog.clearSettled();
     }
 
     @Override
     public void undoToWatermark(long watermark) {
         rewindEmission(Math.min(emittedThrough, watermark));
         pendingBatches.truncateFrom(watermark);
-        releaseCursor.seekTime(watermark);
-        releaseRecords(log.getTailPosition());
-        log.truncateFrom(watermark);
+        onTimeLog.truncateFrom(watermark);
+        lateLog.truncateFrom(watermark);
         slidingWindow.seekCursors();
     }
 
@@ -187,12 +185,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     public void releaseUndoHistory(long watermark) {
         minWindowEnd = Math.max(minWindowEnd, Math.min(slide.findStart(watermark), slidingWindow.getWindowEnd()));
         slidingWindow.releaseBefore(minWindowEnd);
-        long minTime = minWindowEnd - largestSizeMs;
-        if (log.canReleaseBefore(minTime)) {
-            releaseCursor.seekPosition(log.getHeadPosition());
-            releaseRecords(log.findPagePosition(minTime));
-            log.releaseBefore(minTime);
-        }
+        onTimeLog.releaseBefore(minWindowEnd - largestSizeMs);
+        lateLog.releaseBefore(minWindowEnd);
         keys.shrinkIncrementally();
         pendingBatches.removeBefore(Math.min(watermark, emittedThrough) - largestSizeMs);
     }
@@ -204,8 +198,7 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     /** The size of the applied entries for which {@link #emitRows} has work. */
     public long getPendingBytes() {
-        return pendingBatches.getByteCount()
-                + log.countBytesFrom(Math.max(settledPosition, slidingWindow.getAddPosition()));
+        return pendingBatches.getByteCount() + onTimeLog.countPendingBytes() + lateLog.countPendingBytes();
     }
 
     /** The number of rows that this object has written, undone ones included. */
@@ -225,7 +218,8 @@ public final class WindowKeyGroup implements KeyGroupState {
 
     private ChangelogReader wrapBatch(byte[] batch, int offset, int length) {
         ChangelogReader entry = scratch.entry;
-        long endTime = Math.max(log.getLastTime() + 1, pendingBatches.getEndTime());
+        long endTime =
+                Math.max(Math.max(onTimeLog.getLastTime(), lateLog.getLastTime()) + 1, pendingBatches.getEndTime());
         entry.wrapBatch(batch, offset, length, Math.max(endTime, slidingWindow.getWindowEnd()));
         return entry;
     }
@@ -234,29 +228,18 @@ public final class WindowKeyGroup implements KeyGroupState {
         return appendedCount + slidingWindow.getWork() + rowCount;
     }
 
-    /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the log. */
+    /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the logs. */
     private void appendEntries(byte[] batch) {
         EntryBatch entries = scratch.batch;
         while (entries.readEntries(scratch.entry, batch)) {
             keys.acquireRecords(entries);
             for (int index = 0; index < entries.entryCount; index++) {
+                WindowLog log = Increments.isLate(entries.increments[index]) ? lateLog : onTimeLog;
                 log.appendEntry(entries.times[index], entries.increments[index], entries.addresses[index]);
             }
             appendedCount += entries.entryCount;
         }
         slidingWindow.resumeCursors();
-    }
-
-    /**
-     * Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page.
-     */
-    private void releaseRecords(long endPosition) {
-        EntryBatch entries = scratch.batch;
-        while (releaseCursor.getPosition() < endPosition) {
-            int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, entries.addresses);
-            releaseCursor.skipEntries(addressCount);
-            keys.releaseRecords(entries, addressCount);
-        }
     }
 
     /** Returns whether no work is left up to {@code targetEnd}. It always advances by at least one window end. */

@@ -6,8 +6,8 @@ import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.MemoryAccount;
 
 /**
- * The entries of a window key group in time order. Each is read once for each window size and twice more, so it has a
- * fixed width and refers to its key by a {@link CountRecords} address.
+ * The on-time or the late entries of a window key group, in time order. An on-time entry is read once for each window size and twice more, so entries have a
+ * fixed width, and hold a reference to their key's record in {@link CountRecords}.
  *
  * <p>Layout: one long with the time since the page's base time (20 bits), the {@link Increments} value (12) and the
  * address (32). If the time or the value does not fit, the upper 32 bits are all set, and both follow as longs.
@@ -76,8 +76,54 @@ final class WindowLog extends EntryLog {
         }
     }
 
-    WindowLog(MemoryAccount memory) {
+    private final EntryBatch batch = WindowScratch.getCurrent().batch;
+    private final KeyIndex keys;
+    private final Cursor addCursor = new Cursor(this);
+    private final Cursor releaseCursor = new Cursor(this);
+
+    /** The entries below this position cause no work until their slide ends. */
+    private long settledPosition;
+
+    WindowLog(KeyIndex keys, MemoryAccount memory) {
         super(memory);
+        this.keys = keys;
+    }
+
+    /** The cursor that {@link SlidingWindow} keeps at the first entry that it has not counted. */
+    Cursor getAddCursor() {
+        return addCursor;
+    }
+
+    /** The size of the entries that are neither counted nor settled. */
+    long countPendingBytes() {
+        return countBytesFrom(Math.max(settledPosition, addCursor.getPosition()));
+    }
+
+    /** Declares that all work up to {@code watermark} is done. */
+    void markSettled(long watermark) {
+        if (getLastTime() < watermark) {
+            settledPosition = getTailPosition();
+        }
+    }
+
+    void clearSettled() {
+        settledPosition = 0;
+    }
+
+    @Override
+    public void truncateFrom(long time) {
+        releaseCursor.seekTime(time);
+        releaseRecords(getTailPosition());
+        super.truncateFrom(time);
+    }
+
+    @Override
+    public void releaseBefore(long time) {
+        if (canReleaseBefore(time)) {
+            releaseCursor.seekPosition(getHeadPosition());
+            releaseRecords(findPagePosition(time));
+            super.releaseBefore(time);
+        }
     }
 
     @Override
@@ -97,6 +143,17 @@ final class WindowLog extends EntryLog {
             Bytes.putLong(page.array, offset + Long.BYTES, time);
             Bytes.putLong(page.array, offset + 2 * Long.BYTES, increment);
             commitEntry(time, offset + WIDE_ENTRY_BYTES);
+        }
+    }
+
+    /**
+     * Removes the references of the entries from {@link #releaseCursor} up to {@code endPosition}, which ends a page.
+     */
+    private void releaseRecords(long endPosition) {
+        while (releaseCursor.getPosition() < endPosition) {
+            int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, batch.addresses);
+            releaseCursor.skipEntries(addressCount);
+            keys.releaseRecords(batch, addressCount);
         }
     }
 

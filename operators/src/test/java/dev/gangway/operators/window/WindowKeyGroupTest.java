@@ -47,6 +47,36 @@ class WindowKeyGroupTest {
     }
 
     @Test
+    void lateEventsOfAHotKeyTakeMemoryPerSlideAndNotPerEvent() {
+        long bytesAtLowRate = measureLateEventBytes(10);
+
+        assertThat(measureLateEventBytes(1000)).isLessThan(bytesAtLowRate + 32 * 1024);
+    }
+
+    /** The memory after 2 s of one key's events, each 3 to 3.02 s late. */
+    private long measureLateEventBytes(int eventsPerMs) {
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 10_000L);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
+        Key key = new Key().setLong(7);
+        ChangelogWriter writer = new ChangelogWriter();
+        StringBuilder rows = new StringBuilder();
+        for (long time = 0; time < 2000; time++) {
+            writer.start((keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length), 0);
+            for (int index = 0; index < eventsPerMs; index++) {
+                writer.appendEntry(time, Increments.encodeLate(3000 + index % 20), key.getBytes(), 0, key.getLength());
+            }
+            writer.finishBatch();
+            group.emitRows(
+                    time + 1,
+                    Integer.MAX_VALUE,
+                    (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
+            group.releaseUndoHistory(time + 1);
+        }
+        assertThat(rows).contains("\"window_end\":2000,\"c0\":" + 2000 * eventsPerMs + "}");
+        return group.getMemory().getUsedBytes();
+    }
+
+    @Test
     void countsExceed32Bits() {
         JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 10, 10L, 20L);
         WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
