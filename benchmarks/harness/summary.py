@@ -107,4 +107,6 @@ def format_result(summary: dict[str, Any]) -> str:
     }
     if summary["usage"]:
         fields["worker_us_per_event"] = f"{summary['usage']['roles']['worker']['cpu_us_per_event']:.2f}"
+    if summary["job"]["state"] == "FAILED":
+        fields["reason"] = repr(summary["job"]["reason"])
     return " ".join(f"{name}={value}" for name, value in fields.items())
