@@ -63,14 +63,6 @@ public final class JobProgress {
         lastEpochBySlot[batch.slot()] = epoch;
     }
 
-    /** Prototype: decides batches before their commit. A restart would repeat their rows. */
-    List<StoredBatch> publishBatches(PartitionTable partitions) {
-        List<StoredBatch> published = new ArrayList<>();
-        undecidedBatches.forEach(undecided -> published.add(partitions.decideBatch(undecided.batch)));
-        undecidedBatches.clear();
-        return published;
-    }
-
     /** Returns the batches that the commit decides, in log order. */
     List<StoredBatch> commitEpoch(long epoch, PartitionTable partitions) {
         committedEpoch = epoch;

@@ -40,10 +40,7 @@ public final class ShardState {
             }
             case INPUT_BATCHES -> batches = addInputBatches(body, position);
             case EVENTS -> events = readEvents(body, Entries.getClockMs(entry));
-            case JOB_BATCHES -> {
-                job.addBatches(body, position, partitions);
-                batches = job.publishBatches(partitions);
-            }
+            case JOB_BATCHES -> job.addBatches(body, position, partitions);
             case FENCE -> batches = job.fenceAttempt(body, partitions);
             case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
             case TRIM -> logStart = LogStart.readFrom(body);
