@@ -25,8 +25,4 @@ So the interval now follows a third of the commit time, and the cause is told ap
 **Clock entries.** A quiet input shard first wrote one every 4 ms while it had readers: 750 syncs a second over its three replicas. Now the first fetch of an epoch
 asks for one. The count follows from the design; the CPU gain was not measured alone.
 
-**Publishing before the commit** was not built. On several hosts, consensus takes 6 ms of a median of about 260, so removing the commit round cannot reach the goal.
-The watermark (88 ms), the append (44) and the two shuffles (40) are the larger steps.
-
-With cells, the last member's append is 35 to 40 ms and consensus 5. Publishing each shard's rows when its own append is durable would save an estimated 30 ms, but each output partition would need its own
-emitted position through restarts, updates and cancellation. Showing rows before the log's `COMMIT` entry is replicated would save about 6 ms. Neither was built or measured.
+[publish-before-commit.md](publish-before-commit.md) measures what the commit round itself costs.

@@ -25,6 +25,25 @@ without combining, and emission cannot stop inside a slide. With a 100 ms slide,
 **Not built.** Copies of one hot event id all travel to one key group. A source could drop only those with an equal effective time, since an earlier
 copy may itself be a duplicate whose canonical copy is about to expire. With half of the traffic on one id, P99 did not rise.
 
+## Late events of a hot key
+
+Two overloaded runs with 150 workers ended with the job `FAILED`. Their reasons were not kept, but their generators were seconds behind, so nearly every event was late. Late events were never summed: each took 28 bytes
+on its key's owner for the largest window size, or 670 MB for the hot merchant at 2M events/s.
+
+| option | result |
+|---|---|
+| sum late events with equal effective and event times | reasoned only: a lagging producer spreads one millisecond's events over hundreds of such pairs |
+| keep late entries only until their epoch commits, and sum by key and event time in the index that expires them (chosen) | a hot key takes memory per slide. Other late events take 8 bytes instead of 28, besides the index's 104 per slide. The changelog is unchanged |
+
+The index searches only the eight newest sums of a slide, which finds a key that dominates its key group without a hash table. An undo adds -1.
+
+```sh
+benchmarks/run --workers 4 --partitions 24 --rate 300000 --seconds 55 --retention 10s --log-nodes 1 --coordinators 1 --cluster-options='--data-loops 1 --worker-heap 384m' \
+  --load-options='--hot-merchant-share 0.8 --cards 100000 --merchants 10000 --disorder 5s --duplicate-delay 2s'
+```
+
+Before, this job failed for memory after 8.3M rows. Now all 16.5M events are exact, with 96% late and no restart. One run each.
+
 ## Skew in release 0.1.0
 
 P99 in ms of `suites/hot-keys`, with the log in memory, on a host whose other work varied. The hot partition's 30 to 37% did not recur on a quieter host; no change was aimed at it.
