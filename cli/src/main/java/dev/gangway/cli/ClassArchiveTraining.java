@@ -8,6 +8,7 @@ import dev.gangway.cli.demo.ExampleJob;
 import dev.gangway.cli.node.NodeAssembly;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.node.NodeConfigFile;
+import dev.gangway.cli.node.WarmUpThread;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.NodeStatus;
 import java.io.IOException;
@@ -40,6 +41,8 @@ public final class ClassArchiveTraining {
     }
 
     private static void runTraining(Path directory) throws IOException {
+        // The warm-up loads the classes of the data path, so it runs here on a small host too.
+        System.setProperty(WarmUpThread.WORKER_DURATION_PROPERTY, Long.toString(TIMEOUT.toMillis()));
         ClusterLayout layout = new ClusterLayout(
                 ClusterLayout.findFreePorts(basePort -> ClusterSettings.createUntuned(1, SLOT_COUNT, 1, 1, basePort)));
         Path configFile = Files.createDirectory(directory.resolve("config")).resolve("node.yaml");

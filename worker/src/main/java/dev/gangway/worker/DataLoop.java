@@ -12,6 +12,7 @@ import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import dev.gangway.worker.task.MemberScheduler;
+import dev.gangway.worker.warmup.WarmUpRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,9 +22,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
 final class DataLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(DataLoop.class);
+
     private final WorkerConfig config;
     private final int loopIndex;
     private final LoopServices services;
@@ -119,8 +124,12 @@ final class DataLoop {
             hasRunTasks = true;
             Deployment.Member self = new Deployment.Member(
                     config.nodeId(), loopIndex, config.loopAddresses().get(loopIndex), 0);
-            warmUpRun = new WarmUpRun(services, deployment, self);
-            warmUpRun.addCompletionListener(() -> warmUpRun = null);
+            WarmUpRun run = WarmUpRun.replayInput(services, deployment, self);
+            run.addCompletionListener(() -> {
+                LOG.info("Warmed up on recordCount={}", run.countRecords());
+                warmUpRun = null;
+            });
+            warmUpRun = run;
         }
     }
 

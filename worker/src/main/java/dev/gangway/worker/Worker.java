@@ -1,6 +1,7 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.CoordinatorSession;
@@ -8,6 +9,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.task.GroupMember;
+import dev.gangway.worker.warmup.SampleWarmUp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ public final class Worker implements CoordinatorSession.Listener {
 
     private static final int HEARTBEATS_PER_METRICS = 10;
 
+    /** A member that has read this much input compiles its code itself, and needs the CPU of the warm-up. */
+    private static final long MAX_WARM_UP_INPUT_RECORDS = 5_000;
+
     private final WorkerConfig config;
     private final EventLoop loop;
     private final CoordinatorClient session;
@@ -38,10 +43,17 @@ public final class Worker implements CoordinatorSession.Listener {
     private final List<ProgressProbe> probes = new ArrayList<>();
     private final Map<Long, HeldAttempt> attemptsByJobId = new TreeMap<>();
     private EventLoop.@Nullable Timer heartbeatTimer;
+    private @Nullable SampleWarmUp warmUp;
     private long heartbeatCount;
     private long topologyVersion = -1;
 
-    public Worker(WorkerConfig config, Environment control, List<Environment> dataEnvironments) {
+    /** The worker starts {@code warmUp}, and stops it as soon as it has real work. */
+    public Worker(
+            WorkerConfig config,
+            Environment control,
+            List<Environment> dataEnvironments,
+            @Nullable SampleWarmUp warmUp) {
+        this.warmUp = warmUp;
         this.config = config;
         loop = control.loop();
         incarnation = loop.getRandom().nextLong();
@@ -64,6 +76,9 @@ public final class Worker implements CoordinatorSession.Listener {
                 () -> {
                     session.start();
                     sendHeartbeat();
+                    if (warmUp != null) {
+                        warmUp.start();
+                    }
                 }));
     }
 
@@ -101,8 +116,9 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
-        } else if (message instanceof CoordinatorMessage.WarmUp warmUp) {
-            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.warmUp(warmUp.deployment())));
+        } else if (message instanceof CoordinatorMessage.WarmUp request) {
+            stopWarmUp();
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.warmUp(request.deployment())));
         }
     }
 
@@ -121,6 +137,11 @@ public final class Worker implements CoordinatorSession.Listener {
                 deployment.spec().name(),
                 deployment.attempt(),
                 deployment.base().epoch());
+        if (deployment.base().epoch() > 0) {
+            stopWarmUp();
+        } else if (warmUp != null) {
+            warmUp.adoptJob(deployment.spec());
+        }
         holdAttempt(deployment);
         runOnDataLoops(
                 (dataLoop, completion) -> {
@@ -140,6 +161,9 @@ public final class Worker implements CoordinatorSession.Listener {
     }
 
     private void startPreload(CoordinatorMessage.Preload preload) {
+        if (!preload.keyGroups().isEmpty()) {
+            stopWarmUp();
+        }
         long jobId = preload.deployment().jobId();
         if (!attemptsByJobId.containsKey(jobId)) {
             holdAttempt(preload.deployment());
@@ -177,10 +201,27 @@ public final class Worker implements CoordinatorSession.Listener {
         heartbeatTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(intervalMs), this::sendHeartbeat);
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         if (!idle) {
-            boolean withMetrics = ++heartbeatCount % HEARTBEATS_PER_METRICS == 0;
+            boolean withMetrics =
+                    ++heartbeatCount % HEARTBEATS_PER_METRICS == 0 || (warmUp != null && !warmUp.isStopped());
             probes.forEach(probe -> progress.addAll(probe.takeProgress(withMetrics)));
         }
         session.sendMessage(new NodeMessage.WorkerHeartbeat(loop.getCurrentTimeMs(), progress));
+        if (warmUp != null && progress.stream().anyMatch(Worker::hasRealInput)) {
+            stopWarmUp();
+        }
+    }
+
+    private static boolean hasRealInput(NodeMessage.MemberProgress progress) {
+        MemberMetrics metrics = progress.metrics();
+        return metrics != null
+                && metrics.onTimeCount() + metrics.lateCount() + metrics.retainedIdCount() > MAX_WARM_UP_INPUT_RECORDS;
+    }
+
+    private void stopWarmUp() {
+        if (warmUp != null) {
+            warmUp.stop();
+            warmUp = null;
+        }
     }
 
     private Optional<HeldAttempt> findAttempt(long attempt) {

@@ -3,6 +3,7 @@ package dev.gangway.cli.cluster;
 import static dev.gangway.cli.command.ByteSize.GIB;
 import static dev.gangway.cli.command.ByteSize.MIB;
 
+import dev.gangway.cli.node.WarmUpThread;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
 
     private static final int SERVER_PROCESSOR_COUNT = 4;
     private static final int MAX_WORKERS_PER_CORE = 2;
+    private static final String C1_ONLY_OPTION = "-XX:TieredStopAtLevel=1";
 
     /** Data loops get half of the cores; the log, the coordinators and the clients need the rest. */
     int countDataLoops() {
@@ -62,7 +64,14 @@ record ClusterSizing(ClusterSettings settings, HostResources host) {
         }
         if (isOversubscribedWorker(role)) {
             // Saves 12 s of compiler CPU per worker, for half again as much CPU per event; see journal/jvm-options.md.
-            options.add("-XX:TieredStopAtLevel=1");
+            options.add(C1_ONLY_OPTION);
+        }
+        if (role == NodeRole.WORKER) {
+            // During a full warm-up, C2 keeps one core busy for each worker.
+            boolean hasTimeForC2 = 2 * settings.workerCount() <= host.coreCount()
+                    && !settings.jvmOptions().contains(C1_ONLY_OPTION);
+            long warmUpMs = WarmUpThread.chooseWorkerDurationMs(host.coreCount(), hasTimeForC2);
+            options.add("-D" + WarmUpThread.WORKER_DURATION_PROPERTY + "=" + warmUpMs);
         }
         options.addAll(settings.jvmOptions());
         return options;

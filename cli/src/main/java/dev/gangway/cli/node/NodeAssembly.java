@@ -114,7 +114,7 @@ public final class NodeAssembly {
             logNode.start();
             endpoint.start();
         });
-        LogWarmUpRunner.startWarmUp();
+        WarmUpThread.startLogWarmUp();
     }
 
     private void startWorker() {
@@ -129,7 +129,12 @@ public final class NodeAssembly {
         List<Environment> dataLoops = IntStream.range(0, loopAddresses.size())
                 .mapToObj(index -> runtime.createEnvironment("data-" + index, 0))
                 .toList();
-        new Worker(workerConfig, runtime.createEnvironment("control", 0), dataLoops).start();
+        new Worker(
+                        workerConfig,
+                        runtime.createEnvironment("control", 0),
+                        dataLoops,
+                        WarmUpThread.createWorkerWarmUp(workerConfig.memoryLimitBytes()))
+                .start();
         HeapPrefaulter.startThread();
     }
 

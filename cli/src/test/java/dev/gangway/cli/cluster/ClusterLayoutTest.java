@@ -7,6 +7,7 @@ import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.runtime.Address;
 import java.util.List;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -40,5 +41,17 @@ class ClusterLayoutTest {
                 3 * (sizing.computeHeapBytes(NodeRole.LOG) + sizing.computeHeapBytes(NodeRole.COORDINATOR));
         assertThat(workerCount * workerHeapBytes + serverHeapBytes).isLessThan(memoryGib * GIB);
         assertThat(workerHeapBytes).isLessThan(32 * GIB);
+    }
+
+    @Example
+    void shortensTheWorkersWarmUpOnACrowdedHostAndSkipsItOnASmallOne() {
+        assertThat(listWorkerOptions(8, 16)).contains("-Dgangway.warmUpMs=12000");
+        assertThat(listWorkerOptions(150, 32)).contains("-Dgangway.warmUpMs=3000");
+        assertThat(listWorkerOptions(1, 2)).contains("-Dgangway.warmUpMs=0");
+    }
+
+    private static List<String> listWorkerOptions(int workerCount, int coreCount) {
+        var settings = ClusterSettings.createUntuned(workerCount, 4, 3, 3, BASE_PORT);
+        return new ClusterSizing(settings, new HostResources(128 * GIB, coreCount)).listJvmOptions(NodeRole.WORKER);
     }
 }

@@ -6,6 +6,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Network;
+import dev.gangway.runtime.inmemory.InMemoryNetwork;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Consumer;
@@ -80,8 +81,8 @@ public final class LogWarmUp {
             completionListener.run();
             return;
         }
-        for (int producerId = 0; producerId < SampleRequests.PRODUCER_COUNT; producerId++) {
-            sendRequest(producer, requests.encodeProduce(round, producerId));
+        for (int index = 0; index < SampleRequests.PRODUCER_COUNT; index++) {
+            sendRequest(producer, requests.encodeProduce(round, index));
         }
         sendRequest(consumer, requests.encodeKafkaFetch(round));
         pendingAppendCount = SampleRequests.MEMBER_COUNT;

@@ -122,7 +122,8 @@ public final class SimulatedCluster {
                         process.createEnvironment(),
                         addresses.stream()
                                 .map(address -> process.createEnvironment())
-                                .toList())
+                                .toList(),
+                        null)
                 .start();
     }
 

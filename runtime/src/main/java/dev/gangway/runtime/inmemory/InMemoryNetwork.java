@@ -1,4 +1,4 @@
-package dev.gangway.log.warmup;
+package dev.gangway.runtime.inmemory;
 
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
@@ -14,13 +14,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the components of one event loop without a socket. Every address must listen before a client connects. */
-final class InMemoryNetwork implements Network {
+public final class InMemoryNetwork implements Network {
     private final EventLoop loop;
     private final ByteBufAllocator allocator;
     private final Map<Address, Function<Connection, Connection.Listener>> acceptors = new HashMap<>();
     private long frameCount;
 
-    InMemoryNetwork(EventLoop loop, ByteBufAllocator allocator) {
+    public InMemoryNetwork(EventLoop loop, ByteBufAllocator allocator) {
         this.loop = loop;
         this.allocator = allocator;
     }

@@ -1,0 +1,139 @@
+package dev.gangway.worker.warmup;
+
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.Environment;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.runtime.Network;
+import dev.gangway.runtime.inmemory.InMemoryNetwork;
+import dev.gangway.shuffle.ShuffleTransport;
+import dev.gangway.worker.log.LogClient;
+import dev.gangway.worker.task.Experiments;
+import dev.gangway.worker.task.LoopServices;
+import dev.gangway.worker.task.MemberScheduler;
+import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles a worker's data path before the first real event, by repeating {@link WarmUpRun}s on synthetic input. It has
+ * its own event loop, an in-memory network and a log that stores nothing, so no real job can observe it. See
+ * journal/worker-warm-up.md.
+ *
+ * <p>Transitions: the default job to the first real job's format, and either to stopped. Each job runs for at most
+ * {@code duration}. The public methods may be called from any thread.
+ */
+public final class SampleWarmUp {
+    /** A run's state is at most an eighth of each member's limit. */
+    private static final long MAX_MEMBER_MEMORY_BYTES = 128 << 20;
+
+    private final EventLoop loop;
+    private final ByteBufAllocator allocator;
+    private final Duration duration;
+    private final long memoryLimitBytes;
+    private final LongConsumer completionListener;
+    private JobSpec job = SampleJobs.createDefaultJob();
+    private @Nullable WarmUpRun run;
+    private long deadlineNs;
+    private long recordCount;
+    private boolean hasRealJob;
+    private volatile boolean stopped;
+
+    /**
+     * @param loop serves nothing else; an error of the warm-up escapes to it
+     * @param memoryLimitBytes the worker's limit, of which the warm-up uses at most an eighth
+     * @param completionListener receives the number of processed records, once {@code loop} is no longer needed
+     */
+    public SampleWarmUp(
+            EventLoop loop,
+            ByteBufAllocator allocator,
+            Duration duration,
+            long memoryLimitBytes,
+            LongConsumer completionListener) {
+        this.loop = loop;
+        this.allocator = allocator;
+        this.duration = duration;
+        this.memoryLimitBytes = memoryLimitBytes;
+        this.completionListener = completionListener;
+    }
+
+    public void start() {
+        loop.executeTask(this::restartRuns);
+    }
+
+    /** Continues with the format and stages of {@code realJob}. Only the first call has an effect. */
+    public void adoptJob(JobSpec realJob) {
+        loop.executeTask(() -> {
+            if (!hasRealJob && !stopped) {
+                hasRealJob = true;
+                job = SampleJobs.scaleDownJob(realJob);
+                restartRuns();
+            }
+        });
+    }
+
+    public void stop() {
+        loop.executeTask(() -> {
+            if (!stopped) {
+                stopped = true;
+                restartRuns();
+            }
+        });
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    private void restartRuns() {
+        deadlineNs = loop.getNanoTime() + duration.toNanos();
+        if (run == null) {
+            startNextRun();
+        } else {
+            run.finishRun();
+        }
+    }
+
+    private void startNextRun() {
+        run = null;
+        long remainingNs = deadlineNs - loop.getNanoTime();
+        if (!stopped && remainingNs > 0) {
+            Deployment deployment = SampleJobs.createDeployment(job);
+            WarmUpRun nextRun = new WarmUpRun(createServices(deployment), deployment, remainingNs);
+            nextRun.addCompletionListener(() -> {
+                recordCount += nextRun.countRecords();
+                startNextRun();
+            });
+            run = nextRun;
+        } else if (stopped || hasRealJob) {
+            stopped = true;
+            completionListener.accept(recordCount);
+        }
+    }
+
+    private List<LoopServices> createServices(Deployment deployment) {
+        Network network = new InMemoryNetwork(loop, allocator);
+        Environment environment = new Environment(loop, network);
+        SampleInput input = new SampleInput(job, loop.getRandom(), loop.getCurrentTimeMs());
+        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(connection, allocator, input));
+        long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);
+        return deployment.members().stream()
+                .map(member -> {
+                    ShuffleTransport transport = new ShuffleTransport(environment, member.address());
+                    transport.start();
+                    LogClient log = new LogClient(environment);
+                    log.updateTopology(SampleJobs.createTopology());
+                    return new LoopServices(
+                            loop,
+                            new MemberScheduler(loop),
+                            transport,
+                            log,
+                            Experiments.NONE,
+                            MemoryAccount.createRoot(memberBytes));
+                })
+                .toList();
+    }
+}

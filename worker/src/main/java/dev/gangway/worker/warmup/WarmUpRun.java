@@ -1,0 +1,158 @@
+package dev.gangway.worker.warmup;
+
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.worker.state.KeyGroupReplica;
+import dev.gangway.worker.state.ReplicaStore;
+import dev.gangway.worker.task.GroupMember;
+import dev.gangway.worker.task.LoopServices;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a private group that starts with empty state and whose results are discarded, so that the tasks' code is loaded
+ * and compiled before a real group waits for it. The run takes the coordinator's role, and all its members share one
+ * event loop.
+ */
+public final class WarmUpRun {
+    private static final int KEY_GROUP_COUNT = 4;
+    private static final int MAX_EPOCH_COUNT = 600;
+    private static final long MAX_RECORD_COUNT = 300_000;
+    private static final long EPOCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
+
+    private final EventLoop loop;
+    private final List<Member> members = new ArrayList<>();
+    private final long baseEpoch;
+    private final List<Runnable> completionListeners = new ArrayList<>();
+    private final EventLoop.Timer timeoutTimer;
+    private long closedEpoch;
+    private int pendingReportCount;
+    private boolean hasLaggingKeyGroup;
+    private boolean finished;
+
+    private record Member(GroupMember tasks, ReplicaStore state, long maxMemoryBytes) {
+        boolean hasMemoryLeft() {
+            return state.getMemoryBytes() + tasks.getMemory().getUsedBytes() < maxMemoryBytes;
+        }
+    }
+
+    /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. */
+    WarmUpRun(List<LoopServices> memberServices, Deployment deployment, long timeoutNs) {
+        loop = memberServices.get(0).loop();
+        baseEpoch = deployment.base().epoch();
+        closedEpoch = baseEpoch;
+        for (LoopServices services : memberServices) {
+            ReplicaStore state = new ReplicaStore(services.memory());
+            List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, members.size(), Set.of());
+            replicas.forEach(replica -> replica.markApplied(deployment.base().watermark()));
+            GroupMember tasks = new GroupMember(services, deployment, members.size(), replicas, this::handleReport);
+            members.add(new Member(tasks, state, services.memoryLimitBytes() / 8));
+        }
+        timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
+        members.forEach(member -> member.tasks().start());
+        closeNextEpoch();
+    }
+
+    /**
+     * Runs one real input partition through a group of one member, which writes nothing. {@code running} has committed
+     * an epoch, and has no member on the loop of {@code services}.
+     */
+    public static WarmUpRun replayInput(LoopServices services, Deployment running, Deployment.Member self) {
+        return new WarmUpRun(List.of(services), buildPrivateDeployment(running, self), TIMEOUT_NS);
+    }
+
+    public void addCompletionListener(Runnable listener) {
+        completionListeners.add(listener);
+    }
+
+    /** The records that were valid and on time. */
+    public long countRecords() {
+        return members.stream()
+                .mapToLong(member -> member.tasks().readMetrics(0).onTimeCount())
+                .sum();
+    }
+
+    public void finishRun() {
+        if (!finished) {
+            finished = true;
+            timeoutTimer.cancel();
+            for (Member member : members) {
+                member.tasks().close();
+                member.state().close();
+            }
+            completionListeners.forEach(Runnable::run);
+        }
+    }
+
+    private void handleReport(NodeMessage.AttemptReport report) {
+        if (report instanceof NodeMessage.EpochPrepared prepared) {
+            hasLaggingKeyGroup |= !prepared.emitPositions().isEmpty();
+            if (--pendingReportCount == 0) {
+                loop.scheduleTask(EPOCH_INTERVAL_NS, this::continueRun);
+            }
+        } else if (report instanceof NodeMessage.AttemptFailed) {
+            loop.scheduleTask(EPOCH_INTERVAL_NS, this::finishRun);
+        }
+    }
+
+    private void continueRun() {
+        if (!finished
+                && closedEpoch - baseEpoch < MAX_EPOCH_COUNT
+                && countRecords() < MAX_RECORD_COUNT
+                && members.stream().allMatch(Member::hasMemoryLeft)) {
+            closeNextEpoch();
+        } else {
+            finishRun();
+        }
+    }
+
+    private void closeNextEpoch() {
+        // After a commit, a lagging key group would read its input back from a changelog that this run lacks.
+        long committedEpoch = hasLaggingKeyGroup ? baseEpoch : closedEpoch;
+        hasLaggingKeyGroup = false;
+        pendingReportCount = members.size();
+        closedEpoch++;
+        members.forEach(member -> member.tasks().closeEpoch(closedEpoch, committedEpoch));
+    }
+
+    private static Deployment buildPrivateDeployment(Deployment running, Deployment.Member self) {
+        JobSpec spec = running.spec();
+        int[] partitionOwners = new int[running.partitionOwners().length];
+        Arrays.fill(partitionOwners, 1, partitionOwners.length, Deployment.NO_MEMBER);
+        Deployment.CommittedEpoch base = running.base();
+        return new Deployment(
+                running.jobId(),
+                running.attempt(),
+                new JobSpec(
+                        spec.name(),
+                        1,
+                        1,
+                        KEY_GROUP_COUNT,
+                        spec.source(),
+                        spec.deduplicate(),
+                        spec.windows(),
+                        spec.exceptionsTopic()),
+                List.of(self),
+                running.inputTopicId(),
+                Deployment.NO_TOPIC,
+                partitionOwners,
+                running.stages().stream()
+                        .map(stage -> new Deployment.Stage(
+                                stage.stageId(),
+                                Deployment.NO_TOPIC,
+                                Deployment.NO_TOPIC,
+                                stage.historyStart(),
+                                new int[KEY_GROUP_COUNT],
+                                new int[0]))
+                        .toList(),
+                running.topologyVersion(),
+                new Deployment.CommittedEpoch(
+                        base.attempt(), base.epoch(), base.watermark(), base.checkpoints(), List.of()));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.gangway.worker.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.Simulator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SampleWarmUpTest {
+    private static final Duration DURATION = Duration.ofMillis(500);
+    private static final String STRING_SCHEMA = """
+            {"type": "record", "name": "Event", "fields": [
+              {"name": "id", "type": "string"},
+              {"name": "card", "type": ["null", "string"]},
+              {"name": "time", "type": "string"}]}""";
+
+    private final Simulator simulator = new Simulator(1);
+    private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    private final List<Long> recordCounts = new ArrayList<>();
+    private final SampleWarmUp warmUp = new SampleWarmUp(
+            simulator.addHost("worker").start().createEnvironment().loop(),
+            allocator,
+            DURATION,
+            1L << 30,
+            recordCounts::add);
+
+    static Stream<JobSpec> listJobs() {
+        JobSpec.Deduplicate deduplicate = new JobSpec.Deduplicate("id", 300_000, null);
+        return Stream.of(
+                createJob(null, deduplicate, createWindow(1, JobSpec.Emit.ON_EVENT)),
+                createJob(STRING_SCHEMA, deduplicate, createWindow(7, JobSpec.Emit.ON_EVENT)),
+                createJob(null, null, createWindow(1_000, JobSpec.Emit.EVERY_WINDOW)),
+                createJob(STRING_SCHEMA, deduplicate));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listJobs")
+    void processesValidEventsOfTheAdoptedJobAndReleasesItsBuffers(JobSpec job) {
+        warmUp.adoptJob(job);
+        simulator.runFor(DURATION.multipliedBy(2));
+
+        assertThat(recordCounts).hasSize(1).allMatch(count -> count > 10_000);
+        assertThat(warmUp.isStopped()).isTrue();
+        assertThat(allocator.metric().usedDirectMemory()).isZero();
+    }
+
+    @Test
+    void waitsForARealJobAfterTheDefaultJob() {
+        warmUp.start();
+        simulator.runFor(DURATION.multipliedBy(2));
+        assertThat(recordCounts).isEmpty();
+
+        warmUp.stop();
+        simulator.runFor(Duration.ofMillis(1));
+        assertThat(recordCounts).hasSize(1).allMatch(count -> count > 10_000);
+    }
+
+    @Test
+    void stopsAtOnceAndIgnoresLaterCalls() {
+        warmUp.start();
+        simulator.runFor(Duration.ofMillis(50));
+        warmUp.stop();
+        simulator.runFor(Duration.ofMillis(1));
+        assertThat(recordCounts).hasSize(1);
+
+        warmUp.adoptJob(SampleJobs.createDefaultJob());
+        warmUp.stop();
+        simulator.runFor(DURATION.multipliedBy(2));
+        assertThat(recordCounts).hasSize(1);
+    }
+
+    private static JobSpec.Window createWindow(long slideMs, JobSpec.Emit emit) {
+        return new JobSpec.Window(3, "card", List.of(70_000L), List.of("count_70s"), slideMs, emit, "counts");
+    }
+
+    private static JobSpec createJob(
+            @Nullable String schema, JobSpec.@Nullable Deduplicate deduplicate, JobSpec.Window... windows) {
+        JobSpec.Source source = new JobSpec.Source(
+                "events",
+                schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO,
+                schema,
+                "time",
+                50,
+                60_000,
+                2_000,
+                45_000,
+                JobSpec.Mode.BACKFILL,
+                JobSpec.Source.LATEST);
+        return new JobSpec("job", 150, 1, 600, source, deduplicate, List.of(windows), "exceptions");
+    }
+}
