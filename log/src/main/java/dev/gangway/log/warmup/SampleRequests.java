@@ -32,6 +32,10 @@ final class SampleRequests {
 
     private static final int PARTITIONS_PER_MEMBER = PARTITION_COUNT / MEMBER_COUNT;
     private static final int RECORDS_PER_BATCH = 8;
+
+    /** Real producers start after the warm-up, and code that was compiled without a new producer would be discarded. */
+    private static final int ROUNDS_PER_PRODUCER = 20;
+
     private static final int VALUE_BYTES = 40;
     private static final int MAX_FETCH_BYTES = 1 << 20;
     private static final int FETCH_TIMEOUT_MS = 10_000;
@@ -61,7 +65,8 @@ final class SampleRequests {
                 encodeKafkaRequest(new InitProducerIdRequestData().setTransactionalId(null), 1));
     }
 
-    ByteBuf encodeProduce(int round, int producerId) {
+    ByteBuf encodeProduce(int round, int producerIndex) {
+        long producerId = (long) round / ROUNDS_PER_PRODUCER * PRODUCER_COUNT + producerIndex;
         ByteBuf batch = createBatch(producerId, round);
         var topic = new ProduceRequestData.TopicProduceData().setName(INPUT_TOPIC.name());
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -135,7 +140,7 @@ final class SampleRequests {
     /** The result is valid until the next call. */
     private ByteBuf createBatch(long producerId, int round) {
         template.setLong(RecordBatches.PRODUCER_ID_OFFSET, producerId)
-                .setInt(RecordBatches.BASE_SEQUENCE_OFFSET, round * RECORDS_PER_BATCH)
+                .setInt(RecordBatches.BASE_SEQUENCE_OFFSET, round % ROUNDS_PER_PRODUCER * RECORDS_PER_BATCH)
                 .setLong(RecordBatches.MAX_TIMESTAMP_OFFSET, round);
         return template.setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(template, 0));
     }
