@@ -60,9 +60,10 @@ F. It is the only rule with no late record and no case of steady traffic above 2
 - **Hysteresis without a price keeps sparse producers active** (D and E at 30,000 events/s). In F a gap of 50 to 200 ms costs a
   second of credit, out of at most three.
 
-What remains: with per-record partitioning at 200 to 400 events/s for each partition, the watermark trails by about 190 ms,
+With F alone and per-record partitioning at 200 to 400 events/s for each partition, the watermark trails by about 190 ms,
 since some producer is always active and inside a Poisson gap. Rule C, the least that the guarantee allows, reaches 183 ms there.
-Fewer partitions avoid it.
+[Sparse producers](#sparse-producers) solves that. The figures before that section come from an earlier model, in which a duplicate was added to a batch
+instead of replacing a record.
 
 ## Delays in a log node
 
@@ -120,8 +121,81 @@ watermark is stored in every later checkpoint, and the first epoch of an attempt
   change. `ReplayPropertyTest` checks this with random cuts and restores. It fails if the bound is not computed before an outage,
   or if the time of the last outage is not restored.
 
-## Open: sparse partitions
+## Sparse producers
 
-At 50,000 events/s from four producers into 150 partitions, each producer writes each partition every 12 ms on average, at random. Some of the 600 pairs are always active and in a long gap, so the job's watermark trails the
-clock by 145 ms instead of 75, and P99 is 240 to 267 ms. A reader sees one partition, and cannot tell that gap from a pause. The shard's leader could: the producer has appended to its other partitions meanwhile.
-That needs a new field in the stored batches. Narrowing the leader's flag from 200 to 50 ms would gain an estimated 18 ms, for more late records; it was not built.
+At 50,000 events/s from four producers into 150 partitions, each producer writes each partition every 12 ms on average, at random. Some of the 600 pairs
+are always active and in a long gap, so the watermark trailed the clock by 145 ms instead of 75. Other pairs were not active, so a pause still made records
+late. A reader of one partition cannot tell such a gap from a pause. The shard's leader can, and flags the producer's batches as sparse.
+
+| rule | a flagged producer |
+|---|---|
+| F | is treated like any other |
+| G | earns no credit |
+| H | earns credit through its gaps, and its hold follows the clock |
+| I | as H, until the leader stores `PRODUCER_PAUSED`; it then holds at its newest record until its next batch in the partition |
+| J | as H, but its hold stands still from `PRODUCER_PAUSED` to `PRODUCER_RESUMED` |
+
+`SparseProducerComparison` runs them for 60 s with one seed and the log's own `ProducerAppendTimes`. Four producers write 150 partitions unless a row says
+otherwise. A cell is the median and P99 lag of the watermark in ms.
+
+| steady events/s | F | G | H | I | J |
+|---|---|---|---|---|---|
+| 10,000 | 50 / 50 | 50 / 50 | 50 / 50 | 50 / 50 | 50 / 50 |
+| 15,000 | 50 / 50 | 50 / 50 | 80 / 80 | 80 / 80 | 80 / 80 |
+| 30,000 | 118 / 205 | 50 / 50 | 80 / 80 | 80 / 80 | 80 / 80 |
+| 50,000 | 143 / 196 | 50 / 50 | 80 / 84 | 80 / 84 | 80 / 84 |
+| 100,000 | 107 / 132 | 106 / 131 | 92 / 120 | 92 / 120 | 92 / 120 |
+| 500,000 | 73 / 79 | 73 / 79 | 73 / 79 | 73 / 79 | 73 / 79 |
+| 2,400, 24 partitions | 50 / 50 | 50 / 50 | 80 / 80 | 80 / **256** | 80 / 103 |
+| 500,000, 16 partitions, Java's sticky partitioner | 50 / 50 | 50 / 50 | 80 / 153 | 80 / **264** | 80 / 168 |
+
+With a fault every 5 s, a cell is the late share in percent. A pause or a slowdown to half the rate affects one producer. In a failover, no shard has a
+leader for 1 s, and one producer returns 500 ms after the others.
+
+| events/s | fault | F | G | H | I and J |
+|---|---|---|---|---|---|
+| 15,000 | pause, 1 s | 7.2 | 7.2 | 7.0 | 6.5 |
+| 15,000 | failover | 21.7 | 21.7 | 1.3 | 1.3 |
+| 30,000 | pause, 100 ms | 0.49 | 0.50 | 0.22 | 0.004 |
+| 30,000 | pause, 1 s | 7.1 | 7.3 | 4.7 | 0.011 |
+| 30,000 | slowdown, 1 s | 4.8 | 5.8 | 0.04 | 0.04 |
+| 30,000 | failover | 6.7 | 21.7 | 0 | 0 |
+| 50,000 | pause, 100 ms | 0.08 | 0.50 | 0.21 | 0 |
+| 50,000 | pause, 1 s | 2.1 | 7.2 | 4.7 | 0 |
+| 50,000 | slowdown, 1 s | 0.71 | 5.8 | 0.009 | 0.009 |
+| 50,000 | failover | 0.085 | 21.6 | 0 | 0 |
+| 100,000 | pause, 1 s | 0 | 0.14 | 4.7 | 0 |
+
+**Decision: J.** G is the simplest and fastest, and gives up all protection. I was built first, on the guess that pauses are too rare to affect the P99.
+They are not where a shard has few partitions, and after each one the watermark waited for the longest gap. J adds a mechanism and removes none: a replay
+needs the earlier rules. Data of earlier releases has neither the flag nor the events, so it is classified as before.
+
+### On a cluster
+
+`benchmarks/run --workers 4 --partitions 150 --rate RATE --seconds 40 --warm-up 15 --engine-cores 0-11 --tool-cores 12-15`, J and F alternately, before
+the workers had a warm-up. Other builds shared the host and its disk, at load averages of up to 56. Every recount was exact. Each pair is F, then J. The late share includes
+the cold start. The first run of J at 50,000 events/s also counted gaps of over 200 ms as sparse.
+
+| events/s | watermark lag, P50 / P99 | card rows, P50 | highest P99 of the topics | late, % |
+|---|---|---|---|---|
+| 10,000 | 59 / 66, 59 / 66 | 79, 80 | 116, 113 | 0.20, 0.15 |
+| 30,000 | 120 / 216, 89 / 94 | 147, 111 | 240, 203 | 0.44, 0.04 |
+| 50,000 | 144 / 205, 90 / 107 | 167, 117 | 234, 209 | 0.06, 0.05 |
+| 50,000 | 149 / 205, 89 / 98 | 170, 112 | 240, 200 | 0.01, 0.04 |
+| 50,000 | 146 / 189, 90 / 102 | 171, 116 | 231, 211 | 0.12, 0.06 |
+| 100,000 | 114 / 161, 97 / 127 | 143, 123 | 243, 218 | 0, 0.03 |
+| 500,000 | 81 / 103, 86 / 117 | 121, 131 | 218, 226 | 0.29, 0.12 |
+| 30,000, `--fault kill:log-leader@25` | 119 / 213, 90 / 100 | 149, 111 | 307, 285 | 0.18, 0.02 |
+
+The rows' P99 fell by less than the watermark's, and misses 125 ms from 30,000 events/s on. It is as high at 500,000 events/s, where no producer should be
+sparse, so the remaining tail probably has another cause; it was not traced. A producer's pause was compared only in the model.
+
+### Costs
+
+- At 50,000 events/s the log nodes used 3.9 to 4.2 cores instead of 3.0 to 3.5, and the workers 1.3 to 1.4 instead of 1.0 to 1.2. The likely cause is that
+  the watermark now moves in every epoch, so every epoch appends rows. It was not profiled.
+- Some traffic that held nothing is now active, and trails by at least 80 ms instead of 50: 15,000 to 20,000 events/s, and fast sticky partitioners with few
+  partitions. At 15,000 events/s only some pairs are active, so a pause delays results and still makes most of its backlog late.
+- While an outage protects a producer, it holds at its newest record, so that no estimate can make its records late. The earlier lag or more therefore
+  returns for `producer_timeout` after an outage, and for `failover_timeout` if the producer is not idempotent.
+- Events stay on the heap, which is why the leader limits them to one a second in each shard. That is an estimated 16 MB for each day of retention.
