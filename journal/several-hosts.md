@@ -156,3 +156,12 @@ The changes were tested in simulation, and not measured on several hosts. [slow-
 Small clusters had shown 0.5 to 0.7% late records whose exception rows retention had deleted. A consumer that followed the exceptions topic settled it for one run: all 956,406 had watermarks in the
 load's first 10 s, and none followed from seven partitions and power losses. That run's generator had started 9 s after its `--start-time`, so its first records were older than `producer_timeout`.
 A generator needs about 15 s on two cores before its start time.
+
+## The third series
+
+Commit `5d37a41`, one run on each cluster, with no host replaced beforehand. The large cluster's P99 was 301 ms, between the earlier two; 94 of 372 seconds were above 250 ms. Three of its four generators lagged by up to a second
+at some time, and the fourth by at most 60 ms, so the next run should pre-touch the generators' heaps and record their lag per second. Workers' warm-up did not remove the slow start there: their processor count was set to 1, which turns it off.
+Pausing all workers moved no coordinator leadership and excluded no log node. The backlog still drained in 16 s, and its limit is still not traced. Two of three worker kills stalled for over 1 s, although the coordinator counted 0.7, 0.6 and 0.4 s
+to the first commit; the rest was not traced.
+
+The small cluster's two runs on `a5c92e0` (59M and 52M events, exact) had 0.10% and 1.84% late records. With a generator that started on time, this one had 0.0011%.
