@@ -133,3 +133,55 @@ It passed on unchanged code, and stays as a guard for an upgrade of Ratis.
 
 In those 30 s, the longest gap between commits in the output shards was 349 ms, and between appends in the input shards 836 ms. The three status commands that followed took 24 s, so the host was
 presumably overloaded; its load was not recorded. The same fault took 7 s in two later runs. The tool now prints what clients saw beside the time of its own commands, and checks that no producer waits for a timeout after a kill.
+
+# The check of `5d37a41`
+
+A fourth check, by a model that had written none of the code, read the changes since `9242e2b` and repeated the runs with new seeds. It found no wrong row and no lost record, and changed no code.
+
+## Runs
+
+Up to five clusters and the simulation shared one 32-core host, at a load average of up to 127. Each figure is one run.
+
+| command | seed | result |
+|---|---|---|
+| `promise-check`: `single-faults`, `producer-pause`, `sticky-1k` | 9401 | no violation |
+| `promise-check`: `multiple-faults`, `many-partitions`, `commands` | 9402 | no violation; the refusal took 725 ms |
+| `promise-check`: `upgrade` from `9242e2b`, `log-failover`, `stock-timeouts` | 9403 | no violation |
+| `promise-check`: `large-group`, `sticky-100k` | 9404 | no violation |
+| `promise-check 150-workers`, alone on the host | 9405 | no violation in 1.26 million records and 2.44 million rows. The stall was 0.3 s after a worker's kill, and 3.1 s when a worker, a log node and a coordinator lost their disks together. 1.0% of the scheduled records were late because their producer was not yet active |
+| `chaos --faults 60` | 9410 | 62 faults, `EXACT`, 730,127 of 730,127 records confirmed, longest stall 17.3 s, longest catch-up 18.2 s, 0.16% late |
+| `simulation/run-seeds`, on 8 cores | 70001 to 72000 | all passed: 34,839 faults, 3,352 restarts, 13.6 million records |
+
+The first four rows made 105 million checks. In them, no scheduled record of an active producer was late, except behind a newer event time of the same producer, which the guarantees exclude.
+That was most frequent in `upgrade`, with 1.8% of the scheduled records.
+
+The sticky scenarios measure the first 12 s of a cold cluster, here at a load average of 40 to 60. The worse topic's P99 was 194 ms at 1,000 events/s, with 0.12% late, and **313 ms** at 100,000 events/s, with 3.9% late.
+So a cold cluster can still miss the latency promise.
+
+## Reading
+
+| subject | finding |
+|---|---|
+| late events in their own log | None. An undo adds -1 at the event's own slide, so both sums expire together. Each sum holds a reference, so its record outlives the late log's entry. A -1 whose +1 was already released lies below every window that can still be reached |
+| `FetchedInput` | None. A slice ends at its last batch's append time, and the reader skips the log events up to its clock, so each is observed once and at the same position. A barrier waits for the last slice, and `close` releases the pending responses |
+| the warm-up thread | None. It has its own members, memory accounts and in-memory network. All mutable scratch is thread-local and looked up on that thread; it shares only the buffer allocator and the heap. Its errors end its own loop, and a task for that stopped loop is dropped. A worker that never gets a job keeps the idle thread |
+| membership | None. The wait for a redirect report is not renewed while nodes stay missing, so it delays a loss by 2 s at most. The shorter grace period trades slack for time: a live host that needs over 1.2 s more than all others to find a new leader causes a restart |
+| promises | Each promise of the brief has a row in the guarantees, and each test named there exists. Rows were added for `job run`, the warm-up, a pause of all workers and a hot key's late events |
+
+## The changed test
+
+`3a0d2ef` gives kcat `-E` in `LogFailoverTest`. The test was wrong, not the system. In the failed run's client log, librdkafka's last attempt to reach the second node was refused while that node was down. It then made
+none for 4.7 s, and reported `4/4 brokers are down` in the millisecond in which the third node was killed, before it tried the second again. No broker can prevent that.
+
+The test is as strict as before. `-E` ignores only non-fatal errors; kcat must still deliver every committed row after each kill, and its offsets must equal the topic's, with no repeat. It must now also be running.
+
+## Tests that still depend on timing
+
+These were found by reading, and none was seen to fail.
+
+| test | fails if |
+|---|---|
+| `RetentionTest.memoryAndDiskLevelOff` | the first two samples of `state_bytes` come much later in their period than the last. State expires within 2 s, and each sample waits for a JVM's start |
+| `RecordClassesTest.emptyPartitionsDelayNoRowBeforeOrAfterARestart` | the killed worker still exists when `cluster start-node` looks for it: `killNode` does not wait for the exit |
+| tests that use `Event.getUpcomingTimeMs` and expect exact rows, and `pausedReaderMakesNoRecordLate` | a new producer needs over 2 s for its first acknowledgement |
+| tests that expect an unchanged `attempt`, such as `LogFailoverTest` | the host stalls a worker for longer than its silence timeout, 0.6 to 3 s |
