@@ -62,7 +62,7 @@ F. It is the only rule with no late record and no case of steady traffic above 2
 
 With F alone and per-record partitioning at 200 to 400 events/s for each partition, the watermark trails by about 190 ms,
 since some producer is always active and inside a Poisson gap. Rule C, the least that the guarantee allows, reaches 183 ms there.
-[Sparse producers](#sparse-producers) has a rule for that, which is not released. The figures before that section come from an earlier model, in which a duplicate was added to a batch
+[Sparse producers](#sparse-producers) solves that. The figures before that section come from an earlier model, in which a duplicate was added to a batch
 instead of replacing a record.
 
 ## Delays in a log node
@@ -123,9 +123,6 @@ watermark is stored in every later checkpoint, and the first epoch of an attempt
 
 ## Sparse producers
 
-**Rule J below is not in the product; F is.** Commit `b4523b0` has J, and the next commit removes it. It needs version 3 of the log's files and of source checkpoints, which cannot be taken back
-once released, and it had not had the independent check, a complete upgrade test, a stored-data fixture or the system tests. It should return with those.
-
 At 50,000 events/s from four producers into 150 partitions, each producer writes each partition every 12 ms on average, at random. Some of the 600 pairs
 are always active and in a long gap, so the watermark trailed the clock by 145 ms instead of 75. Other pairs were not active, so a pause still made records
 late. A reader of one partition cannot tell such a gap from a pause. The shard's leader can, and flags the producer's batches as sparse.
@@ -169,7 +166,7 @@ leader for 1 s, and one producer returns 500 ms after the others.
 | 50,000 | failover | 0.085 | 21.6 | 0 | 0 |
 | 100,000 | pause, 1 s | 0 | 0.14 | 4.7 | 0 |
 
-**The best rule is J.** G is the simplest and fastest, and gives up all protection. I was built first, on the guess that pauses are too rare to affect the P99.
+**Decision: J.** G is the simplest and fastest, and gives up all protection. I was built first, on the guess that pauses are too rare to affect the P99.
 They are not where a shard has few partitions, and after each one the watermark waited for the longest gap. J adds a mechanism and removes none: a replay
 needs the earlier rules. Data of earlier releases has neither the flag nor the events, so it is classified as before.
 

@@ -128,6 +128,37 @@ class ClockAndEventsTest {
     }
 
     @Test
+    void recordsPauseOfSparseProducerAtTheClockBeforeIt() {
+        pollEvents(200);
+        long appendMs = 0;
+        for (int index = 0; index < 20; index++) {
+            int partition = index % 10 == 0 ? 1 : 0;
+            appendMs = cluster.produceBatch(1, partition, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
+                    .appendTimeMs();
+            cluster.runForMs(8);
+        }
+        cluster.runForMs(100);
+        long startMs = clockMs;
+        List<LogEvent> events = pollEvents(100);
+
+        assertThat(events)
+                .extracting(LogEvent::kind)
+                .containsExactly(LogEvent.Kind.PRODUCER_RESUMED, LogEvent.Kind.PRODUCER_PAUSED);
+        assertThat(events.get(1).sinceMs()).isEqualTo(appendMs);
+
+        // Seals the segment, so that the restarted nodes read the events from its index file.
+        cluster.produceBatches(0, 40);
+        cluster.runForMs(500);
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getHost(nodeId).killProcess();
+            cluster.getHost(nodeId).restartProcess();
+        }
+        cluster.awaitHealthy();
+        clockMs = startMs;
+        assertThat(pollEvents(500)).startsWith(events.get(0), events.get(1));
+    }
+
+    @Test
     void recordsOnlyOrderlyClose() {
         cluster.produceBatch(1, 0, TestBatches.createBatch(11, 0, 0, 1, 0, 0, 0));
         long appendMs = cluster.produceBatch(2, 0, TestBatches.createBatch(12, 0, 0, 1, 0, 0, 0))

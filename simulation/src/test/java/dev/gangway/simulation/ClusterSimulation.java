@@ -132,6 +132,9 @@ final class ClusterSimulation {
             startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
         }
         startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.IRREGULAR, events);
+        if (scenario.steadyProducerCount() == 1) {
+            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.SPARSE, events);
+        }
         if (scenario.hasBackfill()) {
             ModelProducer producer = startProducer(Scenario.HISTORY_TOPIC, ProducerSettings.Traffic.HISTORICAL, events);
             waitUntil("the history is written", producer::isClosed, RECOVERY_TIMEOUT);

@@ -23,6 +23,13 @@ public final class SegmentIndex {
     private static final long[] NO_RUN = new long[0];
     private static final int MAX_SUMMARY_BYTES = 1 << 28;
 
+    /** In the order of their stored codes. */
+    private static final List<LogEvent.Kind> EVENT_KINDS = List.of(
+            LogEvent.Kind.PRODUCER_CLOSED,
+            LogEvent.Kind.OUTAGE,
+            LogEvent.Kind.PRODUCER_PAUSED,
+            LogEvent.Kind.PRODUCER_RESUMED);
+
     private final long basePosition;
     private final long dataPosition;
     private final PartitionBounds endBounds;
@@ -132,7 +139,7 @@ public final class SegmentIndex {
         }
         output.writeInt(events.size());
         for (LogEvent event : events) {
-            output.writeBoolean(event.kind() == LogEvent.Kind.OUTAGE);
+            output.writeByte(EVENT_KINDS.indexOf(event.kind()));
             output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.producerId());
         }
         Envelope.sealBuffer(output);
@@ -180,7 +187,7 @@ public final class SegmentIndex {
             segment.byteCounts[slot] = input.readInt();
         }
         for (int eventCount = input.readInt(); eventCount > 0; eventCount--) {
-            LogEvent.Kind kind = input.readBoolean() ? LogEvent.Kind.OUTAGE : LogEvent.Kind.PRODUCER_CLOSED;
+            LogEvent.Kind kind = EVENT_KINDS.get(input.readByte());
             segment.events.add(new LogEvent(kind, input.readLong(), input.readLong(), input.readLong()));
         }
         segment.releaseRuns();

@@ -39,7 +39,7 @@ public final class ShardState {
                         position, job.findOldestUndecidedPosition(position), partitions.copyDecidedBounds());
             }
             case INPUT_BATCHES -> batches = addInputBatches(body, position);
-            case EVENTS -> events = readEvents(body, Entries.getClockMs(entry));
+            case EVENTS -> events = readEvents(body, Entries.getClockMs(entry), Envelope.getVersion(entry));
             case JOB_BATCHES -> job.addBatches(body, position, partitions);
             case FENCE -> batches = job.fenceAttempt(body, partitions);
             case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
@@ -63,12 +63,21 @@ public final class ShardState {
         return batches;
     }
 
-    private List<LogEvent> readEvents(ByteBuf body, long timeMs) {
+    private List<LogEvent> readEvents(ByteBuf body, long timeMs, int formatVersion) {
         List<LogEvent> events = new ArrayList<>();
         if (body.readBoolean()) {
             events.add(new LogEvent(LogEvent.Kind.OUTAGE, timeMs, clockMs, -1));
         }
-        for (long producerId : Buffers.readLongs(body)) {
+        long[] closedProducerIds = Buffers.readLongs(body);
+        // A close advances a reader's clock to timeMs, so it comes last.
+        if (formatVersion >= 3) {
+            for (LogEvent.Kind kind : List.of(LogEvent.Kind.PRODUCER_RESUMED, LogEvent.Kind.PRODUCER_PAUSED)) {
+                for (long producerId : Buffers.readLongs(body)) {
+                    events.add(new LogEvent(kind, timeMs, clockMs, producerId));
+                }
+            }
+        }
+        for (long producerId : closedProducerIds) {
             events.add(new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, timeMs, timeMs, producerId));
         }
         return events;

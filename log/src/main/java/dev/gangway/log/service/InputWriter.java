@@ -142,9 +142,7 @@ final class InputWriter {
         }
         int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.LEADER_FLAGS)
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
-        if (activity.recordAppend(producerId, connectionId, partition, timeMs)) {
-            attributes |= RecordBatches.ALL_PARTITIONS_FLAG;
-        }
+        attributes |= activity.recordAppend(producerId, connectionId, partition, timeMs);
         if (absentProducers.isAbsent(producerId)) {
             attributes |= RecordBatches.ABSENT_PRODUCER_FLAG;
         }
@@ -173,10 +171,12 @@ final class InputWriter {
         }
         // A new shard has had no producer to delay.
         boolean outage = checkOutage() && previousMs != 0;
-        if (outage || !closedProducerIds.isEmpty()) {
+        ProducerAppendTimes.Transitions transitions = activity.advanceClock(timeMs);
+        if (outage || !closedProducerIds.isEmpty() || !transitions.isEmpty()) {
             ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64).writeBoolean(outage);
-            Buffers.writeLongs(
-                    entry, closedProducerIds.stream().mapToLong(Long::longValue).toArray());
+            writeProducerIds(entry, closedProducerIds);
+            writeProducerIds(entry, transitions.resumedProducerIds());
+            writeProducerIds(entry, transitions.pausedProducerIds());
             closedProducerIds.clear();
             leader.appendEntry(entry, timeMs);
         }
@@ -186,6 +186,11 @@ final class InputWriter {
             lastOutageNs = lastAdvanceNs;
         }
         return timeMs;
+    }
+
+    private static void writeProducerIds(ByteBuf entry, List<Long> producerIds) {
+        Buffers.writeLongs(
+                entry, producerIds.stream().mapToLong(Long::longValue).toArray());
     }
 
     private boolean checkOutage() {

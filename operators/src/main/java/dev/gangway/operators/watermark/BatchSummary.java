@@ -10,6 +10,7 @@ public final class BatchSummary {
     int baseSequence;
     boolean allPartitions;
     boolean absentElsewhere;
+    boolean sparse;
 
     /**
      * The oldest event time that was not late or at most {@link ProducerActivity#LONG_GAP_MS} old, or the append time.
@@ -33,6 +34,7 @@ public final class BatchSummary {
         this.baseSequence = baseSequence;
         allPartitions = (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0;
         absentElsewhere = (attributes & RecordBatches.ABSENT_PRODUCER_FLAG) != 0;
+        sparse = (attributes & RecordBatches.SPARSE_PRODUCER_FLAG) != 0;
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
     }

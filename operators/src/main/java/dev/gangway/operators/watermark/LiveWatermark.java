@@ -13,8 +13,9 @@ import java.util.List;
  * Stays {@code max_out_of_orderness} behind the log's clock and behind each producer that holds the watermark.
  *
  * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound
- * computed by {@link #advanceClock} only grows with the clock, because holds only expire, and the bound is always
- * computed immediately before a batch or log event changes any other state. The watermark is constant within a batch.
+ * computed by {@link #advanceClock} only grows with the clock, because holds only advance or expire, and the bound is
+ * always computed immediately before a batch or log event changes any other state. The watermark is constant within a
+ * batch.
  */
 final class LiveWatermark implements PartitionWatermark {
     /** How long the watermark waits after an outage, for producers that are not active. */
@@ -60,8 +61,9 @@ final class LiveWatermark implements PartitionWatermark {
         holdingProducerId = NO_PRODUCER;
         for (int index = 0; index < producers.size(); index++) {
             ProducerActivity producer = producers.get(index);
-            if (producer.getNewestTimeMs() < boundMs && producer.holdsWatermark(clockMs)) {
-                boundMs = producer.getNewestTimeMs();
+            long progressMs = producer.getProgressMs(clockMs);
+            if (progressMs < boundMs && producer.holdsWatermark(clockMs)) {
+                boundMs = progressMs;
                 holdingProducerId = producer.getProducerId();
             }
         }
@@ -116,6 +118,14 @@ final class LiveWatermark implements PartitionWatermark {
     public void observeLogEvent(LogEvent event) {
         switch (event.kind()) {
             case OUTAGE -> observeOutage(event.sinceMs(), event.timeMs());
+            case PRODUCER_PAUSED, PRODUCER_RESUMED -> {
+                advanceClock(event.sinceMs());
+                for (ProducerActivity producer : producers) {
+                    if (producer.getProducerId() == event.producerId()) {
+                        producer.getSparseProgress().setPaused(event.kind() == LogEvent.Kind.PRODUCER_PAUSED, clockMs);
+                    }
+                }
+            }
             case PRODUCER_CLOSED -> {
                 advanceClock(event.timeMs());
                 producers.removeIf(

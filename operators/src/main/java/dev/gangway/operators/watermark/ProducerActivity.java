@@ -14,12 +14,15 @@ import dev.gangway.protocol.job.Watermarks;
  * a gap of up to 200 ms counts as regular if the batch after it needs the hold to be on time. A short delay in a log
  * node looks like an idle gap, so no gap that such a delay can explain makes a regular producer inactive.
  *
+ * <p>A sparse producer is nearly always inside an idle gap in some partition. Its hold follows {@link SparseProgress}
+ * through such gaps, so they add no latency and need not cost its activity.
+ *
  * <p>An outage protects a recently active producer: it keeps its credit, and {@code failover_timeout} replaces {@code
  * producer_timeout}, until it has caught up. A client also closes its connection when a request times out, so a close
  * ends the protection only if no batch follows within {@code producer_timeout}.
  */
 final class ProducerActivity {
-    private static final long REGULAR_GAP_MS = 50;
+    static final long REGULAR_GAP_MS = 50;
     static final long LONG_GAP_MS = 200;
 
     /** One second, less the first and the last gap. */
@@ -40,6 +43,7 @@ final class ProducerActivity {
     /** Whether the id names a connection, so that the producer returns from a failover under another id. */
     private final boolean anonymous;
 
+    private final SparseProgress sparseProgress = new SparseProgress();
     private long lastAppendMs;
     private long newestTimeMs = Watermarks.MIN;
 
@@ -84,6 +88,9 @@ final class ProducerActivity {
         longGapCount = input.readVarint();
         outageProtected = input.readByte() != 0;
         regularRunMs = stateVersion == 1 ? 0 : input.readVarint();
+        if (stateVersion >= 3) {
+            sparseProgress.readState(input);
+        }
     }
 
     void writeState(ByteWriter output, long clockMs) {
@@ -98,6 +105,7 @@ final class ProducerActivity {
         output.writeVarint(longGapCount);
         output.writeByte(outageProtected ? 1 : 0);
         output.writeVarint(regularRunMs);
+        sparseProgress.writeState(output);
     }
 
     long getProducerId() {
@@ -107,6 +115,11 @@ final class ProducerActivity {
     /** The newest {@code min(event time, append time)} of the producer's records. */
     long getNewestTimeMs() {
         return newestTimeMs;
+    }
+
+    /** The time at which the producer holds the watermark. It does not decrease with {@code clockMs}. */
+    long getProgressMs(long clockMs) {
+        return Math.max(newestTimeMs, sparseProgress.estimateTimeMs(clockMs));
     }
 
     /** Once false, it stays false for all later clock values, until the next batch or outage. */
@@ -145,10 +158,15 @@ final class ProducerActivity {
      * changes would let a producer that never returns hold the watermark for ever.
      */
     void observeOutage(long clockMs, long startMs, long endMs) {
+        sparseProgress.clearEstimate();
         boolean recentlyActive = isWithinTimeout(lastActiveMs, clockMs) && isWithinTimeout(newestTimeMs, clockMs);
         boolean timeoutRunning = !recentlyActive && isProtected(clockMs);
         outageProtected = recentlyActive || timeoutRunning;
         failoverTimeoutStartMs = timeoutRunning ? Math.min(endMs, failoverTimeoutStartMs + endMs - startMs) : endMs;
+    }
+
+    SparseProgress getSparseProgress() {
+        return sparseProgress;
     }
 
     void restartFailoverTimeout(long timeMs) {
@@ -170,6 +188,12 @@ final class ProducerActivity {
         long delayMs = appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
         updateCredit(batch, gapMs, delayMs);
         updateRegularRun(batch, gapMs, delayMs);
+        if (!batch.sparse || outageProtected) {
+            sparseProgress.clearEstimate();
+        } else if (batch.newestTimeMs > newestTimeMs) {
+            // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
+            sparseProgress.observeBatch(batch, delayMs);
+        }
         lastAppendMs = appendTimeMs;
         if (batch.newestTimeMs > newestTimeMs) {
             newestTimeMs = batch.newestTimeMs;
@@ -211,6 +235,10 @@ final class ProducerActivity {
             if (batch.allPartitions) {
                 creditMs = Math.min(MAX_CREDIT_MS, creditMs + gapMs);
             }
+        } else if (batch.sparse && batch.allPartitions && gapMs <= LONG_GAP_MS) {
+            // No surplus credit, so that the first idle gap without the flag ends the activity.
+            longGapCount = 0;
+            creditMs = Math.min(ACTIVE_CREDIT_MS, creditMs + gapMs);
         } else if (!outageProtected) {
             longGapCount = gapMs > LONG_GAP_MS ? longGapCount + 1 : 0;
             if (gapMs > LONG_GAP_MS && (!needsHold || longGapCount >= MAX_CONSECUTIVE_LONG_GAPS)) {

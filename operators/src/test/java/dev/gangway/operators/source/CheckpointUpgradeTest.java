@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,39 @@ class CheckpointUpgradeTest {
         readRecord(reader, BACKLOG_EVENT_MS, returnMs);
 
         assertThat(sink.results).isEmpty();
+    }
+
+    @Test
+    void activeProducerOfVersion2KeepsItsHold() {
+        PartitionReader reader = source.restoreReader(createVersion2Checkpoint(), Watermarks.MIN);
+        reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), START_MS + 1000);
+
+        assertThat(reader.getWatermark()).isEqualTo(START_MS - SourceJobs.DISORDER_MS);
+    }
+
+    /** Producers 1 and 2, both active, with their last batch at {@link #START_MS}. */
+    private static SourceCheckpoint createVersion2Checkpoint() {
+        ByteWriter state = new ByteWriter(128);
+        state.writeByte(2);
+        // The end offset and the reader's clock; the watermark, its clock, and three times that are not set.
+        LongStream.of(
+                        Long.MAX_VALUE,
+                        START_MS,
+                        START_MS - SourceJobs.DISORDER_MS,
+                        START_MS,
+                        Watermarks.MIN,
+                        Watermarks.MIN,
+                        Watermarks.MIN)
+                .forEach(state::writeZigzag);
+        state.writeVarint(2);
+        for (long producerId = 1; producerId <= 2; producerId++) {
+            state.writeZigzag(producerId);
+            state.writeByte(0);
+            // Five times, as distances from the clock; then credit, long gaps, protection and regular run.
+            LongStream.of(0, 0, 0, 0, START_MS - Watermarks.MIN).forEach(state::writeZigzag);
+            LongStream.of(3000, 0, 0, 900).forEach(state::writeVarint);
+        }
+        return new SourceCheckpoint(0, 0, state.toByteArray());
     }
 
     private static void readRegularRecords(PartitionReader reader) {

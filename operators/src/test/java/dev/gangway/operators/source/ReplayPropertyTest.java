@@ -84,7 +84,7 @@ class ReplayPropertyTest {
         reader.readBatches(batches, events, log.get(entryCount - 1).timeMs);
     }
 
-    /** Producers that lag, pause and close, with outages, and with malformed, future and expired records. */
+    /** Regular and sparse producers that lag, pause and close, with outages, and with malformed, future and expired records. */
     private static List<Entry> generateLog(Random random) {
         List<Entry> log = new ArrayList<>();
         long[] lagsMs = new long[PRODUCER_COUNT];
@@ -109,14 +109,23 @@ class ReplayPropertyTest {
             } else if (action < 8) {
                 pauseEndsMs[producer] = clockMs + random.nextInt(3000);
                 lagsMs[producer] = random.nextBoolean() ? 0 : pauseEndsMs[producer] - clockMs;
+            } else if (action < 30) {
+                clockMs += 1 + random.nextInt(60);
+                LogEvent.Kind kind =
+                        random.nextBoolean() ? LogEvent.Kind.PRODUCER_PAUSED : LogEvent.Kind.PRODUCER_RESUMED;
+                log.add(new Entry(clockMs, offset, null, new LogEvent(kind, clockMs, sinceMs, producer)));
             } else if (action < 100 || clockMs < pauseEndsMs[producer]) {
-                clockMs += action == 8 && random.nextInt(4) == 0 ? 50_000 : 0;
+                clockMs += action == 30 && random.nextInt(4) == 0 ? 50_000 : 0;
                 log.add(new Entry(clockMs, offset, null, null));
             } else {
                 lagsMs[producer] = Math.max(0, lagsMs[producer] - random.nextInt(60));
                 List<byte[]> values = generateValues(random, offset, clockMs - lagsMs[producer]);
                 ByteBuf batch = InputBatches.createBatch(offset, clockMs, producer, Compression.NONE, values);
                 batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? 1 : -1);
+                if (producer != 1 && random.nextInt(10) > 0) {
+                    int attributes = batch.getShort(RecordBatches.ATTRIBUTES_OFFSET);
+                    batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, attributes | RecordBatches.SPARSE_PRODUCER_FLAG);
+                }
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
             }

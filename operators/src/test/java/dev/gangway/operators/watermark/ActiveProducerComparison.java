@@ -3,16 +3,19 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.watermark.TrafficModel.Fault;
 import dev.gangway.operators.watermark.TrafficModel.Partitioner;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
-/** Prints the table of journal/active-producers.md: the late share and the P99 watermark lag of each rule. */
+/** Prints the first table of journal/active-producers.md: the late share and the P99 watermark lag of each rule. */
 public final class ActiveProducerComparison {
     private static final List<Supplier<PartitionWatermark>> RULES = List.of(
             () -> new RunLengthRule(Long.MAX_VALUE, 0, false),
@@ -26,18 +29,18 @@ public final class ActiveProducerComparison {
 
     public static void main(String[] arguments) {
         List<TrafficModel> models = new ArrayList<>();
-        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4, 0));
-        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4, 100));
-        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4, 1000));
-        models.add(new TrafficModel(Partitioner.HASH, 100_000, 150, 4, 1000));
+        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4));
+        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4, Fault.PAUSE, 100));
+        models.add(new TrafficModel(Partitioner.HASH, 500_000, 150, 4, Fault.PAUSE, 1000));
+        models.add(new TrafficModel(Partitioner.HASH, 100_000, 150, 4, Fault.PAUSE, 1000));
         for (int rate : new int[] {100, 20_000, 30_000, 40_000, 50_000, 60_000, 100_000}) {
-            models.add(new TrafficModel(Partitioner.HASH, rate, 150, 4, 0));
+            models.add(new TrafficModel(Partitioner.HASH, rate, 150, 4));
         }
         for (Partitioner partitioner : List.of(Partitioner.STICKY_BYTES, Partitioner.STICKY_TIME)) {
             for (int rate : new int[] {1000, 100_000}) {
                 for (int partitionCount : new int[] {2, 3, 4, 8, 16, 150}) {
-                    models.add(new TrafficModel(partitioner, rate, partitionCount, 1, 0));
-                    models.add(new TrafficModel(partitioner, rate, partitionCount, 4, 0));
+                    models.add(new TrafficModel(partitioner, rate, partitionCount, 1));
+                    models.add(new TrafficModel(partitioner, rate, partitionCount, 4));
                 }
             }
         }
@@ -45,15 +48,10 @@ public final class ActiveProducerComparison {
     }
 
     private static String formatRow(TrafficModel model) {
-        StringBuilder row = new StringBuilder("| %s | %d | %d | %d | %d |"
-                .formatted(
-                        model.partitioner(),
-                        model.eventsPerSecond(),
-                        model.partitionCount(),
-                        model.producerCount(),
-                        model.pauseMs()));
+        StringBuilder row = new StringBuilder(model.formatCells());
         for (Supplier<PartitionWatermark> rule : RULES) {
-            TrafficModel.Outcome outcome = model.runTraffic(rule, 60_000);
+            TrafficModel.Outcome outcome =
+                    model.runTraffic(rule, flags -> flags & ~RecordBatches.SPARSE_PRODUCER_FLAG, Set.of(), 60_000);
             row.append(" ").append(outcome.p99LagMs());
             row.append(outcome.lateShare() == 0 ? " |" : ", %.3f%% |".formatted(100 * outcome.lateShare()));
         }

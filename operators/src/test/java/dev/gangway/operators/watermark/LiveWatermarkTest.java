@@ -4,6 +4,7 @@ import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.watermark.TrafficModel.Fault;
 import dev.gangway.operators.watermark.TrafficModel.Partitioner;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
@@ -355,7 +356,7 @@ class LiveWatermarkTest {
 
     @Test
     void modelledPauseMakesNothingLate() {
-        TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, 16, 4, 1000);
+        TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, 16, 4, Fault.PAUSE, 1000);
         assertThat(model.runTraffic(LiveWatermarkTest::createWatermark, 10_000).lateShare())
                 .isZero();
     }
@@ -371,7 +372,7 @@ class LiveWatermarkTest {
         "HASH, 10000, 150"
     })
     void modelledSteadyTrafficLeavesLatencyBudget(Partitioner partitioner, int eventsPerSecond, int partitionCount) {
-        TrafficModel.Outcome outcome = new TrafficModel(partitioner, eventsPerSecond, partitionCount, 1, 0)
+        TrafficModel.Outcome outcome = new TrafficModel(partitioner, eventsPerSecond, partitionCount, 1)
                 .runTraffic(LiveWatermarkTest::createWatermark, 20_000);
         assertThat(outcome.lateShare()).isZero();
         assertThat(outcome.p99LagMs()).isLessThan(190);

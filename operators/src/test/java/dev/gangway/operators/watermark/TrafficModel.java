@@ -1,21 +1,30 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.log.service.ProducerAppendTimes;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.LogEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Open-loop Kafka producers, modelled by the millisecond: Poisson arrivals, 20 ms of disorder, 5 ms of linger, 1%
- * duplicates up to 30 s old, and three shards. Producer 0 pauses every 5 s and then drains its backlog at three times
- * its rate.
+ * duplicates up to 30 s old, and three shards with the log's own {@link ProducerAppendTimes}. A fault of {@code faultMs}
+ * begins every 5 s, after which a producer drains its backlog at three times its rate.
  */
-record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionCount, int producerCount, int pauseMs) {
+record TrafficModel(
+        Partitioner partitioner, int eventsPerSecond, int partitionCount, int producerCount, Fault fault, int faultMs) {
+    private static final long START_MS = 1_800_000_000_000L;
     private static final int WARM_UP_MS = 4000;
-    private static final int PAUSE_PERIOD_MS = 5000;
+    private static final int FAULT_PERIOD_MS = 5000;
     private static final int DISORDER_MS = 20;
     private static final int LINGER_MS = 5;
 
@@ -28,40 +37,155 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
         STICKY_TIME
     }
 
-    /** {@code p99LagMs} is how far the minimum of the partitions' watermarks trails the clock. */
-    record Outcome(double lateShare, long p99LagMs) {}
-
-    Outcome runTraffic(Supplier<PartitionWatermark> rule, int durationMs) {
-        Run run = new Run(Stream.generate(rule).limit(partitionCount).toList());
-        List<Producer> producers = new ArrayList<>();
-        for (int id = 0; id < producerCount; id++) {
-            producers.add(new Producer(id, run));
-        }
-        long[] lagsMs = new long[durationMs];
-        for (long nowMs = 0; nowMs < WARM_UP_MS + durationMs; nowMs++) {
-            for (Producer producer : producers) {
-                producer.sendEvents(nowMs);
-            }
-            long minimum = Long.MAX_VALUE;
-            for (PartitionWatermark watermark : run.watermarks) {
-                watermark.advanceClock(nowMs);
-                minimum = Math.min(minimum, watermark.getWatermark());
-            }
-            lagsMs[(int) Math.max(0, nowMs - WARM_UP_MS)] = nowMs - minimum;
-        }
-        Arrays.sort(lagsMs);
-        return new Outcome((double) run.lateCount / run.recordCount, lagsMs[durationMs * 99 / 100]);
+    enum Fault {
+        /** Producer 0 sends nothing. */
+        PAUSE,
+        /** Producer 0 sends at half its rate. */
+        SLOWDOWN,
+        /** No shard has a leader. Producer 0 returns to the new leaders 500 ms after the others. */
+        FAILOVER
     }
 
-    private static final class Run {
+    /** The lags are how far the minimum of the partitions' watermarks trails the clock. */
+    record Outcome(double lateShare, long medianLagMs, long p99LagMs, long logEventCount) {}
+
+    /** Steady traffic. */
+    TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionCount, int producerCount) {
+        this(partitioner, eventsPerSecond, partitionCount, producerCount, Fault.PAUSE, 0);
+    }
+
+    Outcome runTraffic(Supplier<PartitionWatermark> rule, int durationMs) {
+        return runTraffic(rule, IntUnaryOperator.identity(), Set.of(), durationMs);
+    }
+
+    /** {@code flagMapper} and {@code omittedKinds} vary what the leaders store. */
+    Outcome runTraffic(
+            Supplier<PartitionWatermark> rule,
+            IntUnaryOperator flagMapper,
+            Set<LogEvent.Kind> omittedKinds,
+            int durationMs) {
+        Run run = new Run(Stream.generate(rule).limit(partitionCount).toList(), flagMapper, omittedKinds);
+        List<Producer> producers = IntStream.range(0, producerCount)
+                .mapToObj(id -> new Producer(id, run))
+                .toList();
+        long[] lagsMs = new long[durationMs];
+        for (int elapsedMs = 0; elapsedMs < WARM_UP_MS + durationMs; elapsedMs++) {
+            long nowMs = START_MS + elapsedMs;
+            if (!isFaultActive(Fault.FAILOVER, nowMs, 0)) {
+                run.advanceClock(nowMs);
+                producers.forEach(producer -> producer.sendEvents(nowMs));
+            }
+            lagsMs[Math.max(0, elapsedMs - WARM_UP_MS)] = nowMs - run.findJobWatermark();
+        }
+        Arrays.sort(lagsMs);
+        return new Outcome(
+                (double) run.lateCount / run.recordCount,
+                lagsMs[durationMs / 2],
+                lagsMs[durationMs * 99 / 100],
+                run.logEventCount);
+    }
+
+    /** The first cells of a row in a Markdown table. */
+    String formatCells() {
+        return "| %s | %d | %d | %d | %s |"
+                .formatted(
+                        partitioner,
+                        eventsPerSecond,
+                        partitionCount,
+                        producerCount,
+                        faultMs == 0 ? "" : fault + " " + faultMs);
+    }
+
+    private boolean isFaultActive(Fault kind, long nowMs, int extraMs) {
+        long elapsedMs = nowMs - START_MS;
+        return fault == kind && elapsedMs >= FAULT_PERIOD_MS && elapsedMs % FAULT_PERIOD_MS < faultMs + extraMs;
+    }
+
+    private final class Run {
         final Random random = new Random(1);
         final BatchSummary summary = new BatchSummary();
+        final List<Integer> shardIds = IntStream.range(0, Math.max(1, Math.min(3, partitionCount / 2)))
+                .boxed()
+                .toList();
+        final TopicInfo topic = new TopicInfo(1, "input", TopicKind.INPUT, partitionCount, shardIds, 0, 0);
         final List<PartitionWatermark> watermarks;
+        final IntUnaryOperator flagMapper;
+        final Set<LogEvent.Kind> omittedKinds;
+        List<ProducerAppendTimes> leaders = createLeaders();
+        long clockMs = START_MS;
         long recordCount;
         long lateCount;
+        long logEventCount;
 
-        Run(List<PartitionWatermark> watermarks) {
+        Run(List<PartitionWatermark> watermarks, IntUnaryOperator flagMapper, Set<LogEvent.Kind> omittedKinds) {
             this.watermarks = watermarks;
+            this.flagMapper = flagMapper;
+            this.omittedKinds = omittedKinds;
+        }
+
+        private List<ProducerAppendTimes> createLeaders() {
+            return shardIds.stream()
+                    .map(shardId -> new ProducerAppendTimes(topic, shardId))
+                    .toList();
+        }
+
+        void advanceClock(long nowMs) {
+            boolean followsFailover = nowMs > clockMs + 1;
+            if (followsFailover) {
+                leaders = createLeaders();
+            }
+            for (int shardId : shardIds) {
+                if (followsFailover) {
+                    deliverEvent(shardId, new LogEvent(LogEvent.Kind.OUTAGE, nowMs, clockMs, -1));
+                }
+                ProducerAppendTimes.Transitions transitions =
+                        leaders.get(shardId).advanceClock(nowMs);
+                deliverEvents(shardId, LogEvent.Kind.PRODUCER_RESUMED, transitions.resumedProducerIds(), nowMs);
+                deliverEvents(shardId, LogEvent.Kind.PRODUCER_PAUSED, transitions.pausedProducerIds(), nowMs);
+            }
+            clockMs = nowMs;
+        }
+
+        private void deliverEvents(int shardId, LogEvent.Kind kind, List<Long> producerIds, long nowMs) {
+            if (!omittedKinds.contains(kind)) {
+                producerIds.forEach(
+                        producerId -> deliverEvent(shardId, new LogEvent(kind, nowMs, clockMs, producerId)));
+                logEventCount += producerIds.size();
+            }
+        }
+
+        private void deliverEvent(int shardId, LogEvent event) {
+            for (int partition = 0; partition < partitionCount; partition++) {
+                if (topic.findShardId(partition) == shardId) {
+                    watermarks.get(partition).observeLogEvent(event);
+                }
+            }
+        }
+
+        long findJobWatermark() {
+            long minimum = Long.MAX_VALUE;
+            for (PartitionWatermark watermark : watermarks) {
+                watermark.advanceClock(clockMs);
+                minimum = Math.min(minimum, watermark.getWatermark());
+            }
+            return minimum;
+        }
+
+        void appendBatch(int producerId, int partition, int baseSequence, List<Long> eventTimesMs) {
+            int flags =
+                    leaders.get(topic.findShardId(partition)).recordAppend(producerId, producerId, partition, clockMs);
+            PartitionWatermark watermark = watermarks.get(partition);
+            watermark.advanceClock(clockMs);
+            summary.resetSummary(producerId, clockMs, baseSequence, flagMapper.applyAsInt(flags));
+            for (long eventTimeMs : eventTimesMs) {
+                boolean duplicate = random.nextInt(100) == 0;
+                summary.addEventTime(eventTimeMs - (duplicate ? random.nextInt(30_000) : 0), watermark.getWatermark());
+                if (!duplicate && clockMs >= START_MS + WARM_UP_MS) {
+                    recordCount++;
+                    lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
+                }
+            }
+            watermark.observeBatch(summary);
         }
     }
 
@@ -72,9 +196,9 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
                 .limit(partitionCount)
                 .toList();
         private final long[] batchStartsMs = new long[partitionCount];
-        private final long[] lastAppendsMs = new long[partitionCount];
-        private double nextEventMs;
-        private long scheduleMs;
+        private final BitSet writtenPartitions = new BitSet();
+        private double nextEventMs = START_MS;
+        private double scheduleMs = START_MS;
         private long eventCount;
         private long stickyPeriod = -1;
         private int partition;
@@ -82,14 +206,14 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
         Producer(int id, Run run) {
             this.id = id;
             this.run = run;
-            Arrays.fill(lastAppendsMs, Integer.MIN_VALUE);
         }
 
         void sendEvents(long nowMs) {
-            if (id == 0 && nowMs >= PAUSE_PERIOD_MS && nowMs % PAUSE_PERIOD_MS < pauseMs) {
+            if (id == 0 && (isFaultActive(Fault.PAUSE, nowMs, 0) || isFaultActive(Fault.FAILOVER, nowMs, 500))) {
                 return;
             }
-            scheduleMs = Math.min(nowMs, scheduleMs + 3);
+            boolean slow = id == 0 && isFaultActive(Fault.SLOWDOWN, nowMs, 0);
+            scheduleMs = Math.min((double) nowMs, scheduleMs + (slow ? 0.5 : 3));
             while (nextEventMs < scheduleMs) {
                 long period =
                         switch (partitioner) {
@@ -108,36 +232,13 @@ record TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionC
                 nextEventMs += run.random.nextExponential() * 1000 * producerCount / eventsPerSecond;
             }
             for (int index = 0; index < partitionCount; index++) {
-                if (!openBatches.get(index).isEmpty() && nowMs - batchStartsMs[index] >= LINGER_MS) {
-                    appendBatch(index, nowMs);
+                List<Long> batch = openBatches.get(index);
+                if (!batch.isEmpty() && nowMs - batchStartsMs[index] >= LINGER_MS) {
+                    run.appendBatch(id, index, writtenPartitions.get(index) ? 1 : 0, batch);
+                    writtenPartitions.set(index);
+                    batch.clear();
                 }
             }
-        }
-
-        private void appendBatch(int target, long nowMs) {
-            boolean first = lastAppendsMs[target] < 0;
-            lastAppendsMs[target] = nowMs;
-            int shardCount = Math.max(1, Math.min(3, partitionCount / 2));
-            boolean allPartitions = true;
-            for (int index = 0; index < partitionCount; index++) {
-                boolean sameShard = index * shardCount / partitionCount == target * shardCount / partitionCount;
-                allPartitions &= !sameShard || nowMs - lastAppendsMs[index] <= 200;
-            }
-            PartitionWatermark watermark = run.watermarks.get(target);
-            watermark.advanceClock(nowMs);
-            run.summary.resetSummary(id, nowMs, first ? 0 : 1, allPartitions ? RecordBatches.ALL_PARTITIONS_FLAG : 0);
-            for (long eventTimeMs : openBatches.get(target)) {
-                run.summary.addEventTime(eventTimeMs, watermark.getWatermark());
-                if (run.random.nextInt(100) == 0) {
-                    run.summary.addEventTime(eventTimeMs - run.random.nextInt(30_000), watermark.getWatermark());
-                }
-                if (nowMs >= WARM_UP_MS) {
-                    run.recordCount++;
-                    run.lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
-                }
-            }
-            watermark.observeBatch(run.summary);
-            openBatches.get(target).clear();
         }
     }
 }

@@ -39,8 +39,15 @@ public final class RecordBatches {
      */
     public static final int ABSENT_PRODUCER_FLAG = 0x2000;
 
+    /**
+     * A third unused bit. The leader sets it if the batch's producer appends to the shard continuously, but to single
+     * partitions with gaps of 50 to 200 ms. The shard's clock then stays within {@link LogEvent#PAUSE_THRESHOLD_MS} of the
+     * producer's last append to the shard, until a {@code PRODUCER_PAUSED} or {@code OUTAGE} event.
+     */
+    public static final int SPARSE_PRODUCER_FLAG = 0x1000;
+
     /** The attribute bits that only the leader sets. */
-    public static final int LEADER_FLAGS = ALL_PARTITIONS_FLAG | ABSENT_PRODUCER_FLAG;
+    public static final int LEADER_FLAGS = ALL_PARTITIONS_FLAG | ABSENT_PRODUCER_FLAG | SPARSE_PRODUCER_FLAG;
 
     private RecordBatches() {}
 

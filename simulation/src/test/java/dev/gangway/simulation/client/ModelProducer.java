@@ -21,6 +21,11 @@ public final class ModelProducer {
     public static final Duration WARM_UP = Duration.ofMillis(1_100);
 
     private static final long BATCH_INTERVAL_MS = 40;
+    private static final long SPARSE_BATCH_INTERVAL_MS = 20;
+
+    /** A sparse producer has a gap of this many batch intervals in one partition. */
+    private static final int SKIPPED_INTERVAL_COUNT = 4;
+
     private static final long HISTORY_MS = 20_000;
     private static final int MAX_BACKLOG_INTERVALS_PER_BATCH = 16;
 
@@ -93,19 +98,31 @@ public final class ModelProducer {
             closeConnections();
             return;
         }
-        simulator.scheduleAction(Duration.ofMillis(BATCH_INTERVAL_MS), this::runTick);
+        boolean sparse = settings.traffic() == ProducerSettings.Traffic.SPARSE;
+        simulator.scheduleAction(
+                Duration.ofMillis(sparse ? SPARSE_BATCH_INTERVAL_MS : BATCH_INTERVAL_MS), this::runTick);
         long nowMs = simulator.getCurrentTimeMs();
         long throughMs = Math.min(
                 Math.min(nowMs, endTimeMs), scheduleTimeMs + MAX_BACKLOG_INTERVALS_PER_BATCH * BATCH_INTERVAL_MS);
         if (nowMs < pauseEndMs || isBufferFull() || throughMs <= scheduleTimeMs) {
             return;
         }
-        if (settings.traffic() != ProducerSettings.Traffic.IRREGULAR) {
+        if (sparse) {
+            addSparseBatches(throughMs);
+        } else if (settings.traffic() != ProducerSettings.Traffic.IRREGULAR) {
             writers.forEach(writer -> writer.addBatch(generateSteadyValues(throughMs)));
         } else if (Choices.choosePercent(random, 30)) {
             Choices.chooseElement(random, writers).addBatch(List.of(events.generateIrregularValue(throughMs)));
         }
         scheduleTimeMs = throughMs;
+    }
+
+    /** Even partitions get a batch at every tick. The records may be late, since the producer is not regular. */
+    private void addSparseBatches(long throughMs) {
+        boolean allPartitions = throughMs / SPARSE_BATCH_INTERVAL_MS % SKIPPED_INTERVAL_COUNT == 0;
+        for (int partition = 0; partition < writers.size(); partition += allPartitions ? 1 : 2) {
+            writers.get(partition).addBatch(List.of(events.generateOnTimeValue(throughMs, false)));
+        }
     }
 
     private List<EventSource.Value> generateSteadyValues(long throughMs) {

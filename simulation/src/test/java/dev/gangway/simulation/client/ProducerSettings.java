@@ -10,6 +10,8 @@ public record ProducerSettings(long producerId, String topic, Traffic traffic, l
     public enum Traffic {
         /** A batch for every partition at short intervals, which makes the producer active. */
         STEADY,
+        /** Frequent batches that skip partitions, so that the log flags the producer and reports its pauses. */
+        SPARSE,
         /** Occasional bad records for single partitions. */
         IRREGULAR,
         /** Records from the past, as fast as the log accepts them. */
