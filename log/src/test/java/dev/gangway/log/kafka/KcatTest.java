@@ -68,7 +68,8 @@ class KcatTest {
         assertThat(runKcat(0, "", consume)).isEqualTo(LINES);
         runKcat(0, "next\n", "-P -t events -X acks=0");
         fixture.stopNode(0);
-        assertThat(runKcat(0, "", consume)).endsWith("next\n").doesNotContain("line");
+        // If the first bootstrap server refuses before librdkafka has added the others, kcat exits unless it has -E.
+        assertThat(runKcat(0, "", "-E " + consume)).endsWith("next\n").doesNotContain("line");
     }
 
     @Test
