@@ -2,8 +2,10 @@ package dev.gangway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
@@ -127,17 +129,39 @@ class ClockAndEventsTest {
         assertThat(pollEvents(5_000)).isEmpty();
     }
 
-    @Test
-    void recordsPauseOfSparseProducerAtTheClockBeforeIt() {
-        pollEvents(200);
+    /** Returns the last append time, after which the producer has paused. */
+    private long produceSparseBatches() {
         long appendMs = 0;
-        for (int index = 0; index < 20; index++) {
+        for (int index = 0; index < 50; index++) {
             int partition = index % 10 == 0 ? 1 : 0;
             appendMs = cluster.produceBatch(1, partition, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
                     .appendTimeMs();
             cluster.runForMs(8);
         }
         cluster.runForMs(100);
+        return appendMs;
+    }
+
+    @Test
+    void retentionRemovesPauseEventsWithTheirSegment() {
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.DISK_SHARE);
+        produceSparseBatches();
+        assertThat(pollEvents(100)).extracting(LogEvent::kind).contains(LogEvent.Kind.PRODUCER_PAUSED);
+
+        cluster.runForMs(10_000);
+        long startOffset =
+                cluster.getOffsetRange(FakeCoordinator.INPUT_TOPIC, 1).startOffset();
+        LogRequest request = LogCluster.createFetch(1, startOffset, 0, 1_000);
+        assertThat(cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response())
+                .isInstanceOfSatisfying(
+                        LogResponse.Input.class,
+                        input -> assertThat(input.partitions().get(0).events()).isEmpty());
+    }
+
+    @Test
+    void recordsPauseOfSparseProducerAtTheClockBeforeIt() {
+        pollEvents(200);
+        long appendMs = produceSparseBatches();
         long startMs = clockMs;
         List<LogEvent> events = pollEvents(100);
 

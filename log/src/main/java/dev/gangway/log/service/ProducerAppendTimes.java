@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
  * When each producer last appended to each partition of one input shard, and on which connection. Not replicated. It
  * yields what the reader of one partition cannot see: the flags of a batch, and the pauses of sparse producers.
  *
- * <p>A producer is sparse if it has recently skipped a partition for 50 to 200 ms while it kept appending to the shard.
- * Invariant: after a batch with {@link RecordBatches#SPARSE_PRODUCER_FLAG}, {@link #advanceClock} reports its
+ * <p>A skip is a gap of 50 to 200 ms in one partition during which the producer kept appending to the shard. A producer is
+ * sparse while it has a series of skips that are less than {@link #SPARSE_PERIOD_MS} apart and span {@link #MIN_SKIP_SERIES_MS}.
+ *
+ * <p>Invariant: after a batch with {@link RecordBatches#SPARSE_PRODUCER_FLAG}, {@link #advanceClock} reports its
  * producer at the next pause.
  */
 public final class ProducerAppendTimes {
@@ -25,6 +27,12 @@ public final class ProducerAppendTimes {
 
     /** One second, less the first and the last gap: after a regular second, no partition's last batch is flagged. */
     private static final long SPARSE_PERIOD_MS = 1000 - 2 * REGULAR_GAP_MS;
+
+    /**
+     * A regular producer also skips partitions when it is delayed once, or begins to fall behind. Its hold must not follow
+     * the clock before each partition has a batch whose age shows the delay.
+     */
+    private static final long MIN_SKIP_SERIES_MS = ALL_PARTITIONS_PERIOD_MS;
 
     private static final long COVERAGE_TIMEOUT_MS = 5_000;
     private static final long IDLE_TIMEOUT_MS = 60_000;
@@ -69,7 +77,10 @@ public final class ProducerAppendTimes {
         /** The first append after the last pause. */
         long resumeMs;
 
-        long sparseUntilMs;
+        /** The end of the first skip of the latest series. */
+        long firstSkipMs;
+
+        long lastSkipMs;
         long connectionId;
         boolean monitored;
 
@@ -90,7 +101,10 @@ public final class ProducerAppendTimes {
             long previousMs = appendTimesMs[partitionIndex];
             long gapMs = timeMs - previousMs;
             if (previousMs >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= ALL_PARTITIONS_PERIOD_MS) {
-                sparseUntilMs = timeMs + SPARSE_PERIOD_MS;
+                if (timeMs - lastSkipMs >= SPARSE_PERIOD_MS) {
+                    firstSkipMs = timeMs;
+                }
+                lastSkipMs = timeMs;
             }
             appendTimesMs[partitionIndex] = timeMs;
             lastAppendMs = timeMs;
@@ -98,7 +112,8 @@ public final class ProducerAppendTimes {
 
         /** A producer that has not covered all partitions lately is not active, so its pauses need no events. */
         boolean isSparse(long timeMs) {
-            return timeMs < sparseUntilMs
+            return timeMs - lastSkipMs < SPARSE_PERIOD_MS
+                    && lastSkipMs - firstSkipMs >= MIN_SKIP_SERIES_MS
                     && timeMs - oldestAppendMs <= COVERAGE_TIMEOUT_MS
                     && pauseLimiter.isWithinLimit(timeMs);
         }

@@ -48,7 +48,7 @@ class ProducerAppendTimesTest {
     @ParameterizedTest
     @CsvSource({"10, 0", "11, 100", "30, 100", "31, 0"})
     void flagsOnlyProducerThatSkipsPartitionsWithoutPausing(long intervalMs, int expectedCount) {
-        appendBatches(PARTITION_COUNT, intervalMs);
+        appendBatches(PARTITION_COUNT + 20, intervalMs);
         assertThat(appendBatches(100, intervalMs)).isEqualTo(expectedCount);
         assertThat(pausedProducerIds).isEmpty();
     }
@@ -71,9 +71,23 @@ class ProducerAppendTimesTest {
     }
 
     @Test
-    void noPartitionsLastBatchIsFlaggedAfterRegularSecond() {
+    void singleDelayDoesNotMakeRegularProducerSparse() {
         appendBatches(100, 10);
-        appendBatch(20, nextPartition++ % PARTITION_COUNT);
+        assertThat(appendBatches(1, 20) + appendBatches(100, 10)).isZero();
+    }
+
+    @Test
+    void flagBegins200MsAfterTheFirstSkipSinceARegularSecond() {
+        for (int round = 0; round < 2; round++) {
+            appendBatches(100, 10);
+            assertThat(appendBatches(10, 20)).isZero();
+            assertThat(appendBatches(10, 20)).isEqualTo(10);
+        }
+    }
+
+    @Test
+    void noPartitionsLastBatchIsFlaggedAfterRegularSecond() {
+        appendBatches(100, 20);
         assertThat(appendBatches(90, 10)).isPositive();
         appendBatches(PARTITION_COUNT - 1, 10);
         assertThat(appendBatches(PARTITION_COUNT, 10)).isZero();
@@ -129,7 +143,7 @@ class ProducerAppendTimesTest {
         long startMs = nowMs;
         for (int round = 0; round < 5000; round++) {
             producerId++;
-            appendBatches(10, 20);
+            appendBatches(20, 20);
         }
         assertThat((long) resumedProducerIds.size()).isBetween(1000L, 1000 + (nowMs - startMs) / 2000);
     }
