@@ -61,12 +61,17 @@ public final class PartitionReader {
     }
 
     /** Observes the events up to {@code clockMs} and returns the index of the next one. */
-    private int advanceClock(List<LogEvent> events, int eventIndex, long clockMs) {
+    private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs) {
+        int eventIndex = firstEventIndex;
         for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= clockMs; eventIndex++) {
             state.watermark.observeLogEvent(events.get(eventIndex));
         }
         state.clockMs = Math.max(state.clockMs, clockMs);
         state.watermark.advanceClock(state.clockMs);
+        if (eventIndex > firstEventIndex) {
+            // A job pins only offsets, so retention may delete these events while a replay still needs the next batch.
+            addReplayPoint();
+        }
         return eventIndex;
     }
 
@@ -74,10 +79,14 @@ public final class PartitionReader {
         if (state.clockMs - replayPointClockMs >= REPLAY_POINT_INTERVAL_MS
                 || bytesSinceReplayPoint >= REPLAY_POINT_INTERVAL_BYTES
                 || state.isFinished()) {
-            replayPoints.addPoint(state.createCheckpoint(), state.maxEffectiveTime);
-            replayPointClockMs = state.clockMs;
-            bytesSinceReplayPoint = 0;
+            addReplayPoint();
         }
+    }
+
+    private void addReplayPoint() {
+        replayPoints.addPoint(state.createCheckpoint(), state.maxEffectiveTime);
+        replayPointClockMs = state.clockMs;
+        bytesSinceReplayPoint = 0;
     }
 
     public long getNextOffset() {

@@ -23,10 +23,11 @@ final class ReplayPoints {
             candidates.removeLast();
         }
         if (candidates.size() == MAX_POINT_COUNT) {
-            // Dropping every second point only makes a replay longer.
+            // Dropping every second point only makes a replay longer. The first one stays, because it may replace a
+            // current point with the same offset that depends on earlier log events.
             for (int count = 0; count < MAX_POINT_COUNT / 2; count++) {
-                candidates.removeFirst();
                 candidates.addLast(candidates.removeFirst());
+                candidates.removeFirst();
             }
         }
         candidates.addLast(new Point(checkpoint, maxEffectiveTime));
