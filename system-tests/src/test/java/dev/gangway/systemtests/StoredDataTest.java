@@ -1,6 +1,7 @@
 package dev.gangway.systemtests;
 
 import static dev.gangway.systemtests.support.TestJob.CARD_COUNTS;
+import static dev.gangway.systemtests.support.TestJob.EXCEPTIONS;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Data survives a stop and an upgrade. {@code system-tests/create-stored-data} describes the fixture's content. */
 class StoredDataTest {
@@ -47,10 +47,13 @@ class StoredDataTest {
         }
     }
 
-    /** The job has been suspended since the fixture was created, with a window end in every millisecond since then. */
+    /**
+     * The job has been suspended since the fixture was created, with a window end in every millisecond since then. In
+     * version 3, event 2 is on time only because of the stored sparse flags and the {@code PRODUCER_PAUSED} event.
+     */
     @ParameterizedTest
-    @ValueSource(strings = {"stored-data-v1.tar.gz", "stored-data-v2.tar.gz"})
-    void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName) throws Exception {
+    @CsvSource({"stored-data-v1.tar.gz, 1", "stored-data-v2.tar.gz, 1", "stored-data-v3.tar.gz, 0"})
+    void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName, int expectedLateCount) throws Exception {
         cluster.stopCluster();
         TestCluster.deleteDirectory(cluster.getDirectory().resolve("data"));
         Command.runProgram(
@@ -70,12 +73,16 @@ class StoredDataTest {
 
         job.resumeJob();
         long timeMs = Event.getUpcomingTimeMs();
-        job.sendEvents(new Event(1, 7, timeMs), new Event(2, 7, timeMs), new Event(3, 7, timeMs));
+        Event secondEvent = new Event(2, 7, timeMs);
+        job.sendEvents(new Event(1, 7, timeMs), secondEvent, new Event(3, 7, timeMs));
         job.waitForCommit(timeMs);
         assertThat(job.readTopic(UNIQUE)).hasSize(3);
         assertThat(job.readCountRows(CARD_COUNTS))
                 .map(CountRow::largeWindowCount)
                 .containsExactly(1L, 2L, 3L);
+        assertThat(job.readJsonRows(EXCEPTIONS))
+                .filteredOn(row -> row.path("event_id").asText().equals(secondEvent.formatId()))
+                .hasSize(expectedLateCount);
     }
 
     /** Each file has a CRC-32C of all later bytes at {@code checksumIndex}, and its version at {@code versionIndex}. */
