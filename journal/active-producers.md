@@ -50,7 +50,7 @@ A cell is the P99 of how far the job's watermark trails the clock, in ms, then t
 
 ## Decision
 
-F. It is the only rule with no late record and no case of steady traffic above 200 ms.
+F, which the product extends with [rule J](#sparse-producers). Of A to F, it is the only rule with no late record and no case of steady traffic above 200 ms.
 
 - **C, D and E fail at the very pause they exist for.** The first batch after the pause shows a long gap, the producer turns
   inactive, the watermark jumps, and the rest of the backlog is late: 7.1% against 7.2% with no rule at all. Append gaps
@@ -170,6 +170,24 @@ leader for 1 s, and one producer returns 500 ms after the others.
 They are not where a shard has few partitions, and after each one the watermark waited for the longest gap. J adds a mechanism and removes none: a replay
 needs the earlier rules. Data of earlier releases has neither the flag nor the events, so it is classified as before.
 
+### Two bugs found in review
+
+**A regular producer that fell behind was flagged.** A slowdown lengthens its gaps, and the first gap over 50 ms flagged the next batches, which were still
+fresh. Their hold followed the clock. In `ProducerSlowdownTest`, a producer with gaps of 40 ms that slowed to a quarter of its rate had late records, although it
+had been active by the guarantee's definition. The tables above missed it, because their slowdown is to half the rate and their producers are rarely regular.
+
+| the flag begins | 50,000 events/s | 85,000 | 100,000 | 120,000 |
+|---|---|---|---|---|
+| at the first gap, as in every other table of this section | 80 / 84 | 80 / 94 | 92 / 120 | 97 / 118 |
+| 200 ms after it | 80 / 84 | 80 / 100 | 95 / 122 | 97 / 118 |
+| **at a further gap at least 200 ms after it** | 80 / 84 | 80 / 104 | 98 / 123 | 99 / 120 |
+
+The last rule also ignores a single delay in a log node. The model's lags up to 70,000 events/s and its late shares at 30,000 and 50,000 did not change.
+
+**A replay could need a deleted event.** A job pins offsets, and the log keeps one segment before a pinned batch. A reader of a backlog added replay points only
+after batches, so a checkpoint could precede a `PRODUCER_PAUSED` event that was several segments before the partition's next batch. Without the event, a replay
+made that batch late. `OUTAGE` and `PRODUCER_CLOSED` had the same bug. The reader now adds a replay point after log events (`ReplayAfterRetentionTest`).
+
 ### On a cluster
 
 `benchmarks/run --workers 4 --partitions 150 --rate RATE --seconds 40 --warm-up 15 --engine-cores 0-11 --tool-cores 12-15`, J and F alternately, before
@@ -199,3 +217,4 @@ sparse, so the remaining tail probably has another cause; it was not traced. A p
 - While an outage protects a producer, it holds at its newest record, so that no estimate can make its records late. The earlier lag or more therefore
   returns for `producer_timeout` after an outage, and for `failover_timeout` if the producer is not idempotent.
 - Events stay on the heap, which is why the leader limits them to one a second in each shard. That is an estimated 16 MB for each day of retention.
+  A new job reads all retained events, 256 in each fetch, even if it starts at the latest offset.
