@@ -83,6 +83,7 @@ public final class LocalCluster {
     public void startCluster() throws IOException {
         List<StartedNode> startedNodes;
         try (Closeable lock = directory.acquireLock()) {
+            waitUntilKilledNodesExit();
             Set<String> runningIds = processes.findProcesses().keySet();
             if (!runningIds.isEmpty() && !settings.equals(directory.readSettings())) {
                 throw CommandException.createUsageError(
@@ -111,6 +112,7 @@ public final class LocalCluster {
         NodeConfig node = getNode(nodeId);
         List<StartedNode> startedNodes;
         try (Closeable lock = directory.acquireLock()) {
+            waitUntilKilledNodesExit();
             Optional<ProcessHandle> running = findProcess(nodeId);
             if (running.isPresent()) {
                 return running.get().pid();
@@ -197,6 +199,14 @@ public final class LocalCluster {
                 .findFirst()
                 .orElseThrow(() -> CommandException.createUsageError(
                         "node id=" + nodeId + " is not in this cluster; `cluster status` lists the ids"));
+    }
+
+    /** Otherwise a start that directly follows {@code kill -9} could take the killed node for a running one. */
+    private void waitUntilKilledNodesExit() {
+        if (!Polling.waitUntil(() -> !processes.hasKilledProcess(), STOP_TIMEOUT)) {
+            throw CommandException.createFailure(
+                    "a node is still running " + STOP_TIMEOUT.toSeconds() + " s after SIGKILL");
+        }
     }
 
     private List<StartedNode> startProcesses(List<NodeConfig> stoppedNodes) throws IOException {

@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ import java.util.Optional;
  */
 final class NodeProcesses {
     private static final int MAX_REPORTED_LOG_BYTES = 4000;
+    private static final String PENDING_SIGNALS_PREFIX = "ShdPnd:";
+    private static final int SIGKILL = 9;
 
     /** Linux weighs sessions against each other where autogroups are on, and threads otherwise, so this lowers both. */
     private static final List<String> LOW_PRIORITY_COMMAND =
@@ -65,6 +68,11 @@ final class NodeProcesses {
         return processes;
     }
 
+    /** Whether a node has been sent SIGKILL but is still listed, because the kernel has not scheduled its exit. */
+    boolean hasKilledProcess() {
+        return findProcesses().values().stream().anyMatch(NodeProcesses::isKillPending);
+    }
+
     boolean hasCoordinator() {
         return ProcessHandle.allProcesses()
                 .flatMap(process -> findNodeId(process).stream())
@@ -97,6 +105,19 @@ final class NodeProcesses {
         builder.environment().put("CLASSPATH", Installation.getClassPath());
         long logOffset = logFile.toFile().length();
         return new StartedNode(config, builder.start(), logFile, logOffset);
+    }
+
+    private static boolean isKillPending(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                    .filter(line -> line.startsWith(PENDING_SIGNALS_PREFIX))
+                    .map(line -> new BigInteger(
+                            line.substring(PENDING_SIGNALS_PREFIX.length()).strip(), 16))
+                    .anyMatch(signalMask -> signalMask.testBit(SIGKILL - 1));
+        } catch (IOException error) {
+            // The process has exited.
+            return false;
+        }
     }
 
     private Optional<String> findNodeId(ProcessHandle process) {
