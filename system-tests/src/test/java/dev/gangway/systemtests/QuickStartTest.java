@@ -37,7 +37,8 @@ class QuickStartTest {
             assertThat(Command.runProgram("bash", "-euo", "pipefail", "-c", script)
                             .requireExitCode(0)
                             .stdout())
-                    .contains("\"count_60s\":2", "verdict: EXACT");
+                    .containsPattern("\"card_id\":7,.*\"count_60s\":1}\n.*\"card_id\":7,.*\"count_60s\":2}")
+                    .contains("verdict: EXACT");
         } finally {
             Command.runGangway("cluster stop", "--dir=" + directory + "/cluster");
         }
