@@ -12,9 +12,6 @@ import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -36,7 +33,7 @@ class RetentionTest {
 
     @Test
     void memoryAndDiskLevelOff() throws Exception {
-        int retentionMs = 2000;
+        long retentionMs = 2000;
         int periodCount = 4;
         int eventsPerPeriod = 30_000;
         TestJob job = createJobWithShortWindows("steady")
@@ -47,7 +44,6 @@ class RetentionTest {
         job.waitForCommit(original.eventTimeMs() + retentionMs);
         assertThat(job.readTopic(UNIQUE)).hasSize(1);
 
-        List<Long> stateSizes = new ArrayList<>();
         try (EventProducer producer = job.createProducer()) {
             for (long period = 0; period < periodCount; period++) {
                 long startMs = Event.getUpcomingTimeMs() - retentionMs / 2;
@@ -57,12 +53,16 @@ class RetentionTest {
                 }
                 JsonNode metrics = job.waitForCommit(startMs + retentionMs).path("metrics");
                 assertThat(metrics.path("retained_id_count").asLong()).isLessThanOrEqualTo(2L * eventsPerPeriod);
-                stateSizes.add(metrics.path("state_bytes").asLong());
                 assertThat(measureLogBytes()).isLessThanOrEqualTo(DISK_LIMIT_BYTES);
             }
         }
-        assertThat(stateSizes.get(periodCount - 1)).isLessThan(Collections.max(stateSizes.subList(0, 2)) * 3 / 2);
+        long maxReleaseWatermarkMs = System.currentTimeMillis() + periodCount * retentionMs;
         assertThat(cluster.getClients().sumStartOffsets(job.getTopic(UNIQUE))).isPositive();
+        JsonNode status = Waiting.waitUntil(
+                job::getStatus,
+                polled -> getStateBytes(polled) == 0
+                        || polled.path("committed_watermark").asLong() > maxReleaseWatermarkMs);
+        assertThat(getStateBytes(status)).as("state_bytes of %s", status).isZero();
 
         job.sendEvents(original);
         job.waitForCommit();
@@ -89,6 +89,7 @@ class RetentionTest {
         job.resumeJob();
         job.waitForCommit();
         assertEveryEventIsEmitted(job);
+        Waiting.waitUntil(job::getStatus, status -> getStateBytes(status) > 0);
         Waiting.waitUntil(() -> cluster.getClients().sumStartOffsets(topic), deletedCount -> deletedCount > 0);
     }
 
@@ -147,6 +148,11 @@ class RetentionTest {
         assertThat(cluster.getClients().sumEndOffsets(job.getTopic(UNIQUE)))
                 .isPositive()
                 .isEqualTo(cluster.getClients().sumEndOffsets(job.getTopic(INPUT)));
+    }
+
+    /** Returns -1 if the job has no tasks. */
+    private static long getStateBytes(JsonNode status) {
+        return status.at("/metrics/state_bytes").asLong(-1);
     }
 
     private static long measureLogBytes() throws IOException {
