@@ -29,7 +29,10 @@ class WorkerFaultTest {
                 .submitJob();
         try (EventProducer producer = job.createProducer()) {
             producer.startTraffic(1000);
-            String reader = job.waitForCommit().at("/watermark_holder/worker").asText();
+            job.waitForCommit();
+            // The holder is unknown until a worker's first metrics report, up to a second after the first commit.
+            String reader = Waiting.waitUntil(
+                    () -> job.getStatus().at("/watermark_holder/worker").asText(), workerId -> !workerId.isEmpty());
             cluster.sendSignal("STOP", reader);
             Thread.sleep(5000);
             cluster.sendSignal("CONT", reader);
@@ -57,7 +60,7 @@ class WorkerFaultTest {
         job.sendEvents(
                 IntStream.range(0, 100).mapToObj(index -> events[100 * index]).toArray(Event[]::new));
 
-        assertThat(job.waitForCommit(events[idCount - 1].eventTimeMs())
+        assertThat(job.waitForCommit(Math.max(events[idCount - 1].eventTimeMs(), System.currentTimeMillis()))
                         .path("attempt")
                         .asInt())
                 .isGreaterThan(1);
