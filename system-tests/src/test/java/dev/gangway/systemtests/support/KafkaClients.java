@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -36,6 +37,17 @@ public record KafkaClients(String bootstrapServers) {
             admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1)))
                     .all()
                     .get();
+        }
+    }
+
+    /** Appends a record to a temporary topic, so that class loading delays no test's first record. */
+    void warmUpProducePath() throws Exception {
+        String topic = "warm-up";
+        createTopic(topic, 1);
+        try (Admin admin = createAdmin();
+                var producer = createProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, 0, null, new byte[1])).get();
+            admin.deleteTopics(List.of(topic)).all().get();
         }
     }
 

@@ -45,11 +45,15 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
     }
 
     @Override
-    public void beforeAll(ExtensionContext context) throws IOException {
+    public void beforeAll(ExtensionContext context) throws Exception {
         directory = Files.createTempDirectory("gangway-test-");
         startCluster(options + " --base-port=" + findBasePort() + " --data-loops=1 --jvm-option=" + Command.JVM_OPTION);
         clients = new KafkaClients(
                 Files.readString(directory.resolve("bootstrap-servers")).strip());
+        // KafkaClients has no certificate.
+        if (!options.contains("--tls")) {
+            clients.warmUpProducePath();
+        }
     }
 
     @Override
