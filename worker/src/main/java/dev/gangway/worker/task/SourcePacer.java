@@ -16,25 +16,28 @@ final class SourcePacer {
 
     private final List<InputPartition> partitions;
     private final long epochBytes;
+    private final SlowStart slowStart;
 
-    SourcePacer(List<InputPartition> partitions, long epochBytes) {
+    SourcePacer(List<InputPartition> partitions, long epochBytes, long jobWatermark) {
         this.partitions = partitions;
         this.epochBytes = epochBytes;
+        slowStart = new SlowStart(epochBytes, jobWatermark);
     }
 
     /**
      * The watermark for the member's next barrier. Each partition gets a share in proportion to what it could release.
      */
-    long computeBarrierWatermark(long jobWatermark) {
+    long computeBarrierWatermark(long jobWatermark, long nowNs) {
         long totalBytes = sumReleasableBytes(jobWatermark);
+        long limitBytes = slowStart.takeBarrierLimit(jobWatermark, totalBytes, nowNs);
         long watermark = Watermarks.MAX;
         for (InputPartition partition : partitions) {
             long partitionWatermark = partition.getReader().getWatermark();
-            if (totalBytes > epochBytes && partitionWatermark > jobWatermark) {
-                long share = (long) ((double) epochBytes * partition.getReleasableBytes(jobWatermark) / totalBytes);
+            if (totalBytes > limitBytes && partitionWatermark > jobWatermark) {
+                long share = (long) ((double) limitBytes * partition.getReleasableBytes(jobWatermark) / totalBytes);
                 partitionWatermark = partition
                         .getReader()
-                        .limitWatermark(jobWatermark, Math.max(share, epochBytes / partitions.size()));
+                        .limitWatermark(jobWatermark, Math.max(share, limitBytes / partitions.size()));
             }
             watermark = Math.min(watermark, partitionWatermark);
         }

@@ -69,7 +69,8 @@ final class SourceTask {
         log = context.getServices().log();
         router = new EventRouter(deployment.spec(), new ShuffleRouter(context, ROUND));
         operator = new SourceOperator(deployment.spec(), router);
-        pacer = new SourcePacer(partitions, budget.computeEpochBytes());
+        pacer = new SourcePacer(
+                partitions, budget.computeEpochBytes(), deployment.base().watermark());
         maxStalledBytes = budget.computeStalledInputBytes();
         decodeSliceBytes = budget.computeDecodeSliceBytes();
         closedEpoch = deployment.base().epoch();
@@ -176,10 +177,11 @@ final class SourceTask {
             return;
         }
         router.flushCounts();
+        long nowNs = context.getServices().loop().getNanoTime();
         while (sentBarrier.epoch() < closedEpoch) {
             sentBarrier = new Barrier(
                     sentBarrier.epoch() + 1,
-                    Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(jobWatermark)));
+                    Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(jobWatermark, nowNs)));
             stopwatch.finishStep(sentBarrier.epoch(), EpochStep.FETCH);
             context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
         }
