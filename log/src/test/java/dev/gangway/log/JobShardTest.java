@@ -39,6 +39,15 @@ class JobShardTest {
         return cluster.readValues(OUTPUT_TOPIC, 0);
     }
 
+    private String disconnectLeaderFromFollowers(int shardId) {
+        String leader = cluster.getLeader(shardId);
+        cluster.getNodeIds().stream()
+                .filter(nodeId -> !nodeId.equals(leader))
+                .forEach(nodeId ->
+                        cluster.getSimulator().getNetwork().cutLink(cluster.getHost(leader), cluster.getHost(nodeId)));
+        return leader;
+    }
+
     private static LogRequest createChangelogFetch(long attempt, long epoch, long afterTimestampMs) {
         return new LogRequest.FetchChangelog(
                 1, CHANGELOG_SHARD, CHANGELOG_TOPIC, 0, attempt, epoch, afterTimestampMs, 1 << 20);
@@ -116,6 +125,35 @@ class JobShardTest {
         assertThat(cluster.readPartition(oldLeader, OUTPUT_TOPIC, 0, 2).status())
                 .isEqualTo(Status.NOT_LEADER);
         assertThat(cluster.readPartition("log0", OUTPUT_TOPIC, 0, 3).status()).isEqualTo(Status.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
+    void showsRowsBeforeTheirCommitIsReplicatedAndKeepsTheirOffsetsValid() {
+        appendOutput(1, 1, 0);
+        String oldLeader = disconnectLeaderFromFollowers(OUTPUT_SHARD);
+        coordinator.announceCommit(oldLeader, 1);
+        assertThat(readOutput()).containsExactly(1_000_001L);
+
+        cluster.getHost(oldLeader).killProcess();
+        cluster.runForMs(1_000);
+
+        String newLeader = cluster.getLeader(OUTPUT_SHARD);
+        assertThat(readOutput()).isEmpty();
+        assertThat(cluster.readPartition(newLeader, OUTPUT_TOPIC, 0, 2).status())
+                .isEqualTo(Status.NOT_LEADER);
+        assertThat(cluster.readPartition(newLeader, OUTPUT_TOPIC, 0, 3).status())
+                .isEqualTo(Status.OFFSET_OUT_OF_RANGE);
+        coordinator.commitEpoch(1);
+        assertThat(readOutput()).containsExactly(1_000_001L);
+    }
+
+    @Test
+    void leaderWithoutQuorumDoesNotServeChangelogOfNewEpoch() {
+        coordinator.announceCommit(disconnectLeaderFromFollowers(CHANGELOG_SHARD), 1);
+
+        assertThat(cluster.sendRequest(CHANGELOG_SHARD, createChangelogFetch(1, 1, 0), Unpooled.EMPTY_BUFFER)
+                        .hasCode(LogResponse.Code.RETRY))
+                .isTrue();
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** What readers may see of a shard: the effects of its committed entries. */
+/** What readers may see of a shard: the effects that no failure can undo. */
 public final class ShardIndex {
     /** Ascending; the last one is open. */
     private final List<SegmentIndex> segments = new ArrayList<>();
@@ -18,7 +18,6 @@ public final class ShardIndex {
     private long batchCount;
     private long clockMs;
     private long attempt;
-    private long committedEpoch;
 
     void applyEffect(EntryEffect effect) {
         SegmentIndex newSegment = effect.newSegment();
@@ -30,7 +29,6 @@ public final class ShardIndex {
         batchCount += effect.batches().size();
         clockMs = effect.clockMs();
         attempt = effect.attempt();
-        committedEpoch = effect.committedEpoch();
         logStart = effect.logStart();
         while (segments.get(0).getBasePosition() < logStart.indexPosition()) {
             eventsByTimeMs.headMap(segments.remove(0).getEndClockMs(), true).clear();
@@ -112,9 +110,5 @@ public final class ShardIndex {
 
     public long getAttempt() {
         return attempt;
-    }
-
-    public long getCommittedEpoch() {
-        return committedEpoch;
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.Envelope;
 import dev.gangway.log.storage.TermHistory;
 import dev.gangway.protocol.log.LogEvent;
@@ -30,7 +31,8 @@ public final class ShardState {
         List<StoredBatch> batches = List.of();
         List<LogEvent> events = List.of();
         SegmentIndex newSegment = null;
-        switch (Entries.getType(entry)) {
+        EntryType type = Entries.getType(entry);
+        switch (type) {
             case SEGMENT_START -> {
                 if (position != endPosition) {
                     restoreSnapshot(body, Envelope.getVersion(entry));
@@ -49,8 +51,19 @@ public final class ShardState {
         terms = terms.addEntry(Entries.getTerm(entry), position);
         clockMs = Entries.getClockMs(entry);
         endPosition = position + entry.readableBytes();
+        // A job's batches stay invisible. Their COMMIT only repeats a decision that is durable in the coordinators,
+        // which made it after a quorum had synced the batches.
+        boolean needsCommit = type != EntryType.JOB_BATCHES && type != EntryType.COMMIT;
         return new EntryEffect(
-                endPosition, clockMs, job.getAttempt(), job.getCommittedEpoch(), logStart, batches, events, newSegment);
+                endPosition,
+                needsCommit,
+                clockMs,
+                job.getAttempt(),
+                job.getCommittedEpoch(),
+                logStart,
+                batches,
+                events,
+                newSegment);
     }
 
     private List<StoredBatch> addInputBatches(ByteBuf body, long entryPosition) {

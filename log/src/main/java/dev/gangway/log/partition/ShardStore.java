@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log with everything derived from it. An entry changes the {@link ShardState} when it is appended, and
- * the {@link ShardIndex} when it is committed. A truncation replaces the whole store.
+ * the {@link ShardIndex}, in log order, once it is committed or {@linkplain EntryEffect#needsCommit needs no commit}. A
+ * truncation replaces the whole store.
  */
 public final class ShardStore {
     private final ByteBufAllocator allocator;
@@ -22,6 +23,7 @@ public final class ShardStore {
     private final ShardIndex index = new ShardIndex();
     private final StoredBatchReader reader;
     private final Deque<EntryEffect> uncommittedEffects = new ArrayDeque<>();
+    private final Deque<EntryEffect> unindexedEffects = new ArrayDeque<>();
 
     /** Sealed segments without an index file, ascending. An index file implies a committed and synced segment. */
     private final Deque<SegmentIndex> unwrittenSegments = new ArrayDeque<>();
@@ -30,6 +32,7 @@ public final class ShardStore {
     private @Nullable SegmentIndex lastWrittenSegment;
     private long[][] spareRunArrays = new long[0][];
     private long commitPosition;
+    private long replicatedEpoch;
     private boolean writingIndex;
 
     ShardStore(Environment environment, ShardFiles files, ShardLog.Listener listener) {
@@ -43,6 +46,7 @@ public final class ShardStore {
     public void appendEntry(ByteBuf entry) {
         replayEntry(entry);
         log.appendEntry(entry);
+        indexEffects();
     }
 
     /** Appends entries that were validated and continue the log. The caller keeps its reference. */
@@ -55,7 +59,9 @@ public final class ShardStore {
 
     /** Applies an entry without writing it. */
     void replayEntry(ByteBuf entry) {
-        uncommittedEffects.add(state.applyEntry(entry));
+        EntryEffect effect = state.applyEntry(entry);
+        uncommittedEffects.add(effect);
+        unindexedEffects.add(effect);
     }
 
     /** Adds a segment from its index file, which proves that it and all earlier entries are committed. */
@@ -71,6 +77,17 @@ public final class ShardStore {
     public void commitThrough(long position) {
         while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
             EntryEffect effect = uncommittedEffects.removeFirst();
+            commitPosition = effect.endPosition();
+            replicatedEpoch = effect.committedEpoch();
+        }
+        indexEffects();
+    }
+
+    private void indexEffects() {
+        while (!unindexedEffects.isEmpty()
+                && (unindexedEffects.getFirst().endPosition() <= commitPosition
+                        || !unindexedEffects.getFirst().needsCommit())) {
+            EntryEffect effect = unindexedEffects.removeFirst();
             if (effect.newSegment() != null) {
                 sealOpenSegment();
                 openSegment = effect.newSegment();
@@ -78,7 +95,6 @@ public final class ShardStore {
                 spareRunArrays = new long[0][];
             }
             index.applyEffect(effect);
-            commitPosition = effect.endPosition();
         }
     }
 
@@ -132,6 +148,14 @@ public final class ShardStore {
 
     public long getCommitPosition() {
         return commitPosition;
+    }
+
+    /**
+     * The newest epoch whose commit a quorum has synced. The index has all of its batches. Of a later epoch, a deposed
+     * leader may show only a prefix.
+     */
+    public long getReplicatedEpoch() {
+        return replicatedEpoch;
     }
 
     public ShardLog getLog() {

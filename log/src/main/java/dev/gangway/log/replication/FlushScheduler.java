@@ -16,6 +16,7 @@ final class FlushScheduler {
     private final Runnable flush;
     private EventLoop.@Nullable Timer timer;
     private boolean taskSubmitted;
+    private boolean flushAtTick;
     private int deferrableEntryCount;
     private long nextFlushNs;
 
@@ -51,7 +52,19 @@ final class FlushScheduler {
         }
     }
 
+    /** Called for an entry that no row waits for. It joins the next flush, and otherwise waits for the tick. */
+    void scheduleFlushAtTick() {
+        flushAtTick = true;
+    }
+
+    void handleTick() {
+        if (flushAtTick) {
+            scheduleImmediateFlush();
+        }
+    }
+
     private void runFlush() {
+        flushAtTick = false;
         timer = null;
         taskSubmitted = false;
         nextFlushNs = loop.getNanoTime() + Math.min(MAX_INTERVAL_NS, deferrableEntryCount * INTERVAL_PER_ENTRY_NS);

@@ -71,6 +71,7 @@ public final class Leader {
     }
 
     void handleTick() {
+        flushes.handleTick();
         links.forEach(FollowerLink::handleTick);
         if (adoption != null) {
             adoption.handleTick();
@@ -189,11 +190,11 @@ public final class Leader {
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
         EntryType type = Entries.getType(entry);
         store.appendEntry(entry);
-        // Only batches are frequent. Readers or an election wait for most other entries.
-        if (type == EntryType.INPUT_BATCHES || type == EntryType.JOB_BATCHES) {
-            flushes.scheduleFlush();
-        } else {
-            flushes.scheduleImmediateFlush();
+        // Batches and commits are frequent. Readers or an election wait for most other entries.
+        switch (type) {
+            case INPUT_BATCHES, JOB_BATCHES -> flushes.scheduleFlush();
+            case COMMIT -> flushes.scheduleFlushAtTick();
+            default -> flushes.scheduleImmediateFlush();
         }
         return store.getLog().getEndPosition();
     }

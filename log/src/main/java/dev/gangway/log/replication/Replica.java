@@ -1,6 +1,5 @@
 package dev.gangway.log.replication;
 
-import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.ShardLoader;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
@@ -268,15 +267,14 @@ public final class Replica implements ShardLog.Listener {
         long diskStalledMs = store == null
                 ? node.getElapsedMs(unloadedNs)
                 : TimeUnit.NANOSECONDS.toMillis(store.getLog().getWriteDurationNs());
-        ShardIndex index =
-                leader != null && leader.isElected() ? leader.getStore().getIndex() : null;
+        ShardStore servedStore = leader != null && leader.isElected() ? leader.getStore() : null;
         return new ShardReport(
                 shard.id(),
                 promisedTerm >>> ELECTION_COUNT_BITS,
                 getState(),
                 Math.max(diskStalledMs, leader == null ? 0 : leader.getStalledMs()),
-                index == null ? 0 : index.getAttempt(),
-                index == null ? 0 : index.getCommittedEpoch(),
+                servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
+                servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
                 getSizeBytes(),
                 describeProblem(diskStalledMs));
     }

@@ -1,7 +1,6 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.partition.BatchQuery;
-import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.partition.StoredBatch;
 import dev.gangway.log.replication.Leader;
@@ -24,14 +23,14 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
             rejectRequest();
             return true;
         }
-        ShardIndex index = leader.getStore().getIndex();
-        if (index.getAttempt() < request.attempt() || index.getCommittedEpoch() < request.epoch()) {
+        ShardStore store = leader.getStore();
+        if (store.getIndex().getAttempt() < request.attempt() || store.getReplicatedEpoch() < request.epoch()) {
             return false;
         }
-        if (leader.getStore().getState().getJob().isDataLost()) {
+        if (store.getState().getJob().isDataLost()) {
             responder.sendDataLost(leader, request.shardId());
         } else {
-            readBatches(leader.getStore());
+            readBatches(store);
         }
         return true;
     }

@@ -28,7 +28,7 @@ final class JobWriter {
         state = leader.getStore().getState();
     }
 
-    /** Replicates the coordinator's decisions. Readers see their effect only then, so every later leader has it. */
+    /** Appends the coordinator's decisions that the log lacks. */
     void applyCommit(JobCommit commit) {
         if (commit.attempt() > state.getJob().getAttempt()) {
             // An attempt commits nothing before its fence is replicated, so a commit without a fence proves a loss.

@@ -69,14 +69,7 @@ final class Shard {
                 || commit.attempt() > jobCommit.attempt()
                 || (commit.attempt() == jobCommit.attempt() && commit.committedEpoch() > jobCommit.committedEpoch())) {
             jobCommit = commit;
-            replicateCommit();
-            waitingRequests.retryRequests();
-        }
-    }
-
-    private void replicateCommit() {
-        if (jobWriter != null && jobCommit != null && getServingLeader() != null) {
-            jobWriter.applyCommit(jobCommit);
+            handleChange();
         }
     }
 
@@ -93,7 +86,9 @@ final class Shard {
                             services, elected, topics.get(0), getInfo().id())
                     : null;
             jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
-            replicateCommit();
+        }
+        if (jobWriter != null && jobCommit != null && getServingLeader() != null) {
+            jobWriter.applyCommit(jobCommit);
         }
         waitingRequests.retryRequests();
         changeListener.accept(this);
@@ -113,7 +108,6 @@ final class Shard {
             handleChange();
         }
         waitingRequests.expireRequests();
-        replicateCommit();
         if (inputWriter != null) {
             inputWriter.handleTick();
         }
