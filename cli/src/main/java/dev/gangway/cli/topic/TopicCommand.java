@@ -159,7 +159,8 @@ public final class TopicCommand {
         long recordCount = inputFile == null ? producer.produceStream(System.in) : producer.produceFile(inputFile);
         output.printResult(
                 Map.of("record_count", recordCount),
-                () -> "Appended " + recordCount + " records to " + topic.name + ".");
+                () -> "Appended " + recordCount + (recordCount == 1 ? " record to " : " records to ") + topic.name
+                        + ".");
     }
 
     @Command(
