@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobShardTest {
     private final LogCluster cluster = new LogCluster(3);
@@ -37,6 +39,12 @@ class JobShardTest {
     private List<Long> readOutput() {
         cluster.runForMs(50);
         return cluster.readValues(OUTPUT_TOPIC, 0);
+    }
+
+    private long getReportedOutputEpoch() {
+        return coordinator
+                .findReport(cluster.getLeader(OUTPUT_SHARD), OUTPUT_SHARD)
+                .visibleEpoch();
     }
 
     private String disconnectLeaderFromFollowers(int shardId) {
@@ -145,6 +153,52 @@ class JobShardTest {
                 .isEqualTo(Status.OFFSET_OUT_OF_RANGE);
         coordinator.commitEpoch(1);
         assertThat(readOutput()).containsExactly(1_000_001L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shownRowsSurvivePowerLossBeforeTheirCommitIsSynced(boolean startsAttempt) {
+        appendOutput(1, 1, 0);
+        appendOutput(1, 2, 1);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).getDisk().setHung(true));
+        coordinator.commitEpoch(1);
+        assertThat(readOutput()).containsExactly(1_000_001L);
+        cluster.runForMs(500);
+        assertThat(getReportedOutputEpoch()).isZero();
+
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).cutPower());
+        if (startsAttempt) {
+            coordinator.startAttempt(1);
+        }
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getHost(nodeId).getDisk().setHung(false);
+            cluster.getHost(nodeId).restartProcess();
+        }
+        cluster.runForMs(1_000);
+        cluster.awaitHealthy();
+
+        assertThat(readOutput()).containsExactly(1_000_001L);
+        cluster.runForMs(500);
+        assertThat(getReportedOutputEpoch()).isEqualTo(1);
+    }
+
+    @Test
+    void deposedLeaderShowsNoDiscardedRowWhenALaterAttemptCommitsItsEpoch() {
+        appendOutput(1, 1, 0);
+        String oldLeader = disconnectLeaderFromFollowers(OUTPUT_SHARD);
+        coordinator.startAttempt(0);
+        coordinator.announceCommit(oldLeader, 1);
+        assertThat(readOutput()).isEmpty();
+    }
+
+    @Test
+    void deposedLeaderShowsNoDiscardedRowWhenItHasMissedAFence() {
+        appendOutput(1, 1, 0);
+        String oldLeader = disconnectLeaderFromFollowers(OUTPUT_SHARD);
+        // As if an attempt that this leader has missed had committed epoch 1 with other rows.
+        coordinator.startAttempt(1);
+        coordinator.announceCommit(oldLeader, 2);
+        assertThat(readOutput()).isEmpty();
     }
 
     @Test

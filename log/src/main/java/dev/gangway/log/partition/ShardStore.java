@@ -73,7 +73,7 @@ public final class ShardStore {
         log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
     }
 
-    /** Makes the entries that end at or before {@code position} visible. */
+    /** Records that a quorum has synced the entries that end at or before {@code position}. */
     public void commitThrough(long position) {
         while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
             EntryEffect effect = uncommittedEffects.removeFirst();

@@ -8,7 +8,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import java.util.List;
 
-/** A worker's changelog read. It waits until the attempt's fence and the epoch are visible. */
+/** A worker's changelog read. It waits until a quorum has synced the attempt's fence and the epoch's commit. */
 record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responder responder)
         implements WaitingRequests.Request {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;

@@ -18,8 +18,10 @@ public sealed interface LogRequest {
      * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record
      * batch for each element of {@code topicIds} and {@code partitions}, in order; a partition may repeat. The log
      * assigns offsets and keeps the batches' timestamps. A leader that has not yet fenced {@code attempt} waits for it.
-     * Each partition's batches must arrive in epoch order. Gets {@code OUT_OF_RANGE} if the shard has lost committed
-     * data.
+     * Gets {@code OUT_OF_RANGE} if the shard has lost committed data.
+     *
+     * <p>Within an attempt, a partition's batches must come from one member, in epoch order, and a retry must repeat
+     * the payload. Every leader then assigns the same offsets, so a deposed one shows no row that another contradicts.
      *
      * @param sequence counts from 0 for each (shard, attempt, memberIndex). A repeated sequence is acknowledged, once
      *     durable, without a second append; one after a gap gets {@code RETRY}
