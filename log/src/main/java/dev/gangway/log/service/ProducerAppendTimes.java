@@ -1,6 +1,8 @@
 package dev.gangway.log.service;
 
 import static dev.gangway.protocol.log.LogEvent.PAUSE_THRESHOLD_MS;
+import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;
@@ -22,9 +24,6 @@ import java.util.stream.IntStream;
  * producer at the next pause.
  */
 public final class ProducerAppendTimes {
-    private static final long REGULAR_GAP_MS = 50;
-    private static final long ALL_PARTITIONS_PERIOD_MS = 200;
-
     /** One second, less the first and the last gap: after a regular second, no partition's last batch is flagged. */
     private static final long SPARSE_PERIOD_MS = 1000 - 2 * REGULAR_GAP_MS;
 
@@ -32,7 +31,7 @@ public final class ProducerAppendTimes {
      * A regular producer also skips partitions when it is delayed once, or begins to fall behind. Its hold must not follow
      * the clock before each partition has a batch whose age shows the delay.
      */
-    private static final long MIN_SKIP_SERIES_MS = ALL_PARTITIONS_PERIOD_MS;
+    private static final long MIN_SKIP_SERIES_MS = LONG_GAP_MS;
 
     private static final long COVERAGE_TIMEOUT_MS = 5_000;
     private static final long IDLE_TIMEOUT_MS = 60_000;
@@ -100,7 +99,7 @@ public final class ProducerAppendTimes {
             }
             long previousMs = appendTimesMs[partitionIndex];
             long gapMs = timeMs - previousMs;
-            if (previousMs >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= ALL_PARTITIONS_PERIOD_MS) {
+            if (previousMs >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= LONG_GAP_MS) {
                 if (timeMs - lastSkipMs >= SPARSE_PERIOD_MS) {
                     firstSkipMs = timeMs;
                 }
@@ -119,10 +118,10 @@ public final class ProducerAppendTimes {
         }
 
         boolean checkAllPartitions(long timeMs) {
-            if (timeMs - oldestAppendMs > ALL_PARTITIONS_PERIOD_MS) {
+            if (timeMs - oldestAppendMs > LONG_GAP_MS) {
                 long oldestMs = timeMs;
                 for (long appendTimeMs : appendTimesMs) {
-                    if (timeMs - appendTimeMs > ALL_PARTITIONS_PERIOD_MS) {
+                    if (timeMs - appendTimeMs > LONG_GAP_MS) {
                         return false;
                     }
                     oldestMs = Math.min(oldestMs, appendTimeMs);

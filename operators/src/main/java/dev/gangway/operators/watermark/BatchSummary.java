@@ -1,6 +1,7 @@
 package dev.gangway.operators.watermark;
 
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.ProducerGaps;
 import dev.gangway.protocol.log.RecordBatches;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
@@ -40,7 +41,7 @@ public final class BatchSummary {
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
-        if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerActivity.LONG_GAP_MS)) {
+        if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));

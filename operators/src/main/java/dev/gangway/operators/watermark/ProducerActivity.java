@@ -1,5 +1,8 @@
 package dev.gangway.operators.watermark;
 
+import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
+
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
@@ -22,8 +25,6 @@ import dev.gangway.protocol.job.Watermarks;
  * ends the protection only if no batch follows within {@code producer_timeout}.
  */
 final class ProducerActivity {
-    static final long REGULAR_GAP_MS = 50;
-    static final long LONG_GAP_MS = 200;
 
     /** One second, less the first and the last gap. */
     private static final long ACTIVE_CREDIT_MS = 1000 - 2 * REGULAR_GAP_MS;

@@ -4,6 +4,7 @@ import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.ProducerGaps;
 
 /**
  * Estimates how far a sparse producer has come since its last batch in one partition. The estimate trails the clock by
@@ -25,7 +26,7 @@ final class SparseProgress {
 
     /** A producer whose newest record is old is behind, and may fall further behind without a pause. */
     void observeBatch(BatchSummary batch, long batchDelayMs) {
-        boolean behind = batch.appendTimeMs - batch.newestTimeMs > ProducerActivity.REGULAR_GAP_MS;
+        boolean behind = batch.appendTimeMs - batch.newestTimeMs > ProducerGaps.REGULAR_GAP_MS;
         delayMs = behind ? NO_ESTIMATE : Math.max(batchDelayMs, LogEvent.PAUSE_THRESHOLD_MS);
         pauseStartMs = NOT_PAUSED;
     }
