@@ -119,8 +119,13 @@ public final class LogBenchmark {
             long sentNs = System.nanoTime();
             int sequence = load.nextSequence++;
             batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, sequence / 2);
-            services.get(nodeIndex)
-                    .appendBatch(1, INPUT_TOPIC, nodeIndex * 2 + sequence % 2, batch.retainedSlice(), result -> {
+            TestBatches.appendBatch(
+                    services.get(nodeIndex),
+                    1,
+                    INPUT_TOPIC,
+                    nodeIndex * 2 + sequence % 2,
+                    batch.retainedSlice(),
+                    result -> {
                         load.acknowledgedCount++;
                         if (result.status() == Status.OK && sentNs > measureNs) {
                             produceLatenciesNs.add(System.nanoTime() - sentNs);

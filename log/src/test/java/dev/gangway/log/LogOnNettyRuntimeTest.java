@@ -108,7 +108,8 @@ class LogOnNettyRuntimeTest {
         for (int value = from; value < to; value++) {
             int sequence = value;
             ProduceResult result = retryOnLeader(
-                    (service, callback) -> service.appendBatch(
+                    (service, callback) -> TestBatches.appendBatch(
+                            service,
                             1,
                             FakeCoordinator.INPUT_TOPIC,
                             0,

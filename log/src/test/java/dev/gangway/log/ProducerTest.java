@@ -174,8 +174,13 @@ class ProducerTest {
         for (int[] target : new int[][] {{OUTPUT_TOPIC, 0}, {INPUT_TOPIC, 4}, {99, 0}}) {
             ProduceResult result = cluster.awaitResult(callback -> cluster.callService(
                     cluster.getLeader(OUTPUT_SHARD),
-                    service -> service.appendBatch(
-                            1, target[0], target[1], TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0), callback)));
+                    service -> TestBatches.appendBatch(
+                            service,
+                            1,
+                            target[0],
+                            target[1],
+                            TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0),
+                            callback)));
             assertThat(result.status()).isEqualTo(Status.UNKNOWN_PARTITION);
         }
     }

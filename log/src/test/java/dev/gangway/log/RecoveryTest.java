@@ -73,8 +73,8 @@ class RecoveryTest {
         List<ProduceResult> results = new ArrayList<>();
         cluster.callService(
                 "log0",
-                service -> service.appendBatch(
-                        1, INPUT_TOPIC, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 3, 0), results::add));
+                service -> TestBatches.appendBatch(
+                        service, 1, INPUT_TOPIC, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 3, 0), results::add));
         cluster.runForMs(1_000);
         assertThat(results).isEmpty();
         assertValues(3);
@@ -133,8 +133,13 @@ class RecoveryTest {
         for (int index = 0; index < 30; index++) {
             cluster.callService(
                     "log0",
-                    service -> service.appendBatch(
-                            1, INPUT_TOPIC, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, -1, 900), results::add));
+                    service -> TestBatches.appendBatch(
+                            service,
+                            1,
+                            INPUT_TOPIC,
+                            0,
+                            TestBatches.createBatch(-1, -1, -1, 1, 0, -1, 900),
+                            results::add));
         }
         cluster.runForMs(1_000);
         cluster.produceBatches(0, 5);

@@ -246,12 +246,16 @@ public final class Replica implements ShardLog.Listener {
 
     /** Whether the state or the committed fence differs from {@code report}. */
     public boolean hasChangedSince(@Nullable ShardReport report) {
+        ShardStore servedStore = findServedStore();
         return report == null
                 || report.state() != getState()
-                || (leader != null
-                        && leader.isElected()
-                        && report.fencedAttempt()
-                                != leader.getStore().getIndex().getAttempt());
+                || (servedStore != null
+                        && report.fencedAttempt() != servedStore.getIndex().getAttempt());
+    }
+
+    /** Null unless this replica is the elected leader. */
+    private @Nullable ShardStore findServedStore() {
+        return leader != null && leader.isElected() ? leader.getStore() : null;
     }
 
     private ShardReport.State getState() {
@@ -260,14 +264,14 @@ public final class Replica implements ShardLog.Listener {
         } else if (!healthy) {
             return ShardReport.State.RECOVERING;
         }
-        return leader != null && leader.isElected() ? ShardReport.State.LEADING : ShardReport.State.FOLLOWING;
+        return findServedStore() != null ? ShardReport.State.LEADING : ShardReport.State.FOLLOWING;
     }
 
     public ShardReport createReport() {
         long diskStalledMs = store == null
                 ? node.getElapsedMs(unloadedNs)
                 : TimeUnit.NANOSECONDS.toMillis(store.getLog().getWriteDurationNs());
-        ShardStore servedStore = leader != null && leader.isElected() ? leader.getStore() : null;
+        ShardStore servedStore = findServedStore();
         return new ShardReport(
                 shard.id(),
                 promisedTerm >>> ELECTION_COUNT_BITS,

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,6 @@ public interface PartitionService {
      * @param connectionId identifies the producer if a batch has no producer id
      */
     void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches);
-
-    /** Appends a request of one batch, of which it takes ownership. */
-    default void appendBatch(
-            long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
-        appendBatches(connectionId, topicId, List.of(new ProducedBatch(partition, batch, callback)));
-        batch.release();
-    }
 
     /**
      * Reports the end of a connection that has produced.
@@ -57,13 +51,12 @@ public interface PartitionService {
     void setShardListener(IntConsumer listener);
 
     /** Sends a request with a new request id to the coordinator; replies {@code UNAVAILABLE} after a timeout. */
-    void requestCoordinator(
-            java.util.function.LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
+    void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<CoordinatorMessage.Reply> callback);
 
     enum Status {
         OK,
         UNKNOWN_PARTITION,
-        /** Retriable: this node is not, or not yet, the serving leader. */
+        /** Retriable: this node is not, or not yet, the serving leader, or lacks the commit of the requested offset. */
         NOT_LEADER,
         /** Retriable: input has used its share of the disk. */
         NO_SPACE,

@@ -156,13 +156,11 @@ final class InMemoryCluster {
 
         @Override
         public void appendBatches(long connectionId, int topicId, List<ProducedBatch> batches) {
-            batches.forEach(batch -> appendBatch(
-                    connectionId, topicId, batch.partition(), batch.data().retain(), batch.callback()));
+            batches.forEach(batch ->
+                    appendBatch(topicId, batch.partition(), batch.data().retain(), batch.callback()));
         }
 
-        @Override
-        public void appendBatch(
-                long connectionId, int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
+        private void appendBatch(int topicId, int partition, ByteBuf batch, Consumer<ProduceResult> callback) {
             if (getOffsetRange(topicId, partition).status() != Status.OK) {
                 batch.release();
                 callback.accept(new ProduceResult(Status.NOT_LEADER, -1, -1));
