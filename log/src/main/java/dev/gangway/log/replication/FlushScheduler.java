@@ -26,22 +26,36 @@ final class FlushScheduler {
         nextFlushNs = loop.getNanoTime();
     }
 
-    /** Called for each entry that may wait for the interval to pass. Never flushes inside the call. */
-    void scheduleFlush() {
-        deferrableEntryCount++;
-        if (taskSubmitted || timer != null) {
-            return;
-        }
-        long delayNs = nextFlushNs - loop.getNanoTime();
-        if (delayNs > 0) {
-            timer = loop.scheduleTask(delayNs, this::runFlush);
-        } else {
-            scheduleImmediateFlush();
+    /** Called for each entry. Never flushes inside the call. */
+    void scheduleFlush(FlushPolicy policy) {
+        switch (policy) {
+            case IMMEDIATE -> submitFlush();
+            case AFTER_INTERVAL -> deferFlush(nextFlushNs - loop.getNanoTime());
+            case AFTER_MAX_INTERVAL -> deferFlush(MAX_INTERVAL_NS);
+            case AT_TICK -> flushAtTick = true;
         }
     }
 
-    /** Flushes after the current loop task. */
-    void scheduleImmediateFlush() {
+    void handleTick() {
+        if (flushAtTick) {
+            submitFlush();
+        }
+    }
+
+    private void deferFlush(long delayNs) {
+        deferrableEntryCount++;
+        flushAtTick = false;
+        if (taskSubmitted || timer != null) {
+            return;
+        }
+        if (delayNs > 0) {
+            timer = loop.scheduleTask(delayNs, this::runFlush);
+        } else {
+            submitFlush();
+        }
+    }
+
+    private void submitFlush() {
         if (timer != null) {
             timer.cancel();
             timer = null;
@@ -49,17 +63,6 @@ final class FlushScheduler {
         if (!taskSubmitted) {
             taskSubmitted = true;
             loop.executeTask(this::runFlush);
-        }
-    }
-
-    /** Called for an entry that no row waits for. It joins the next flush, and otherwise waits for the tick. */
-    void scheduleFlushAtTick() {
-        flushAtTick = true;
-    }
-
-    void handleTick() {
-        if (flushAtTick) {
-            scheduleImmediateFlush();
         }
     }
 

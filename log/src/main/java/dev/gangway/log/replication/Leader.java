@@ -162,40 +162,35 @@ public final class Leader {
         return Entries.allocateEntry(node.getAllocator(), type, bodyBytes);
     }
 
-    /** Appends an entry that leaves the shard's clock as it is. */
+    /** Appends and flushes an entry that leaves the shard's clock as it is. */
     public long appendEntry(ByteBuf entry) {
-        return appendEntry(entry, store.getState().getClockMs());
+        return appendEntry(entry, store.getState().getClockMs(), FlushPolicy.IMMEDIATE);
     }
 
     /** Takes ownership of {@code entry}, and returns its end position. */
-    public long appendEntry(ByteBuf entry, long clockMs) {
+    public long appendEntry(ByteBuf entry, long clockMs, FlushPolicy flushPolicy) {
         if (store.getLog().getEndPosition() >= rollPosition) {
             rollSegment();
         }
-        return sealAndAppend(entry, clockMs);
+        return sealAndAppend(entry, clockMs, flushPolicy);
     }
 
     /** Starts a new segment on every replica. */
     public void rollSegment() {
         ByteBuf entry = allocateEntry(EntryType.SEGMENT_START, 4096);
         store.getState().writeSnapshot(entry);
-        rollPosition = sealAndAppend(entry, store.getState().getClockMs()) + replica.getSegmentBytes();
+        rollPosition =
+                sealAndAppend(entry, store.getState().getClockMs(), FlushPolicy.IMMEDIATE) + replica.getSegmentBytes();
     }
 
-    private long sealAndAppend(ByteBuf entry, long clockMs) {
+    private long sealAndAppend(ByteBuf entry, long clockMs, FlushPolicy flushPolicy) {
         if (phase != Phase.STARTING && phase != Phase.ELECTED) {
             throw new IllegalStateException(
                     "cannot append to shardId=" + getShard().id() + " in phase=" + phase);
         }
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
-        EntryType type = Entries.getType(entry);
         store.appendEntry(entry);
-        // Batches and commits are frequent. Readers or an election wait for most other entries.
-        switch (type) {
-            case INPUT_BATCHES, JOB_BATCHES -> flushes.scheduleFlush();
-            case COMMIT -> flushes.scheduleFlushAtTick();
-            default -> flushes.scheduleImmediateFlush();
-        }
+        flushes.scheduleFlush(flushPolicy);
         return store.getLog().getEndPosition();
     }
 

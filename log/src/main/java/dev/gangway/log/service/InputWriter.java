@@ -4,6 +4,7 @@ import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
+import dev.gangway.log.replication.FlushPolicy;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.service.PartitionService.ProduceResult;
@@ -122,7 +123,7 @@ final class InputWriter {
             }
         }
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
-        leader.appendEntry(entry, timeMs);
+        leader.appendEntry(entry, timeMs, FlushPolicy.AFTER_INTERVAL);
         leader.awaitCommit(committed -> acknowledgements.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
         refusals.forEach(answer -> answer.callback.accept(answer.result));
@@ -178,7 +179,7 @@ final class InputWriter {
             writeProducerIds(entry, transitions.resumedProducerIds());
             writeProducerIds(entry, transitions.pausedProducerIds());
             closedProducerIds.clear();
-            leader.appendEntry(entry, timeMs);
+            leader.appendEntry(entry, timeMs, FlushPolicy.IMMEDIATE);
         }
         lastAdvanceNs = node.getNanoTime();
         if (outageDue) {
@@ -223,7 +224,7 @@ final class InputWriter {
         if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= MAX_CLOCK_AGE_NS) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
-                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs);
+                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.IMMEDIATE);
             }
             refreshing = true;
             leader.awaitCommit(committed -> refreshing = false);

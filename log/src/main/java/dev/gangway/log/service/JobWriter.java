@@ -3,6 +3,7 @@ package dev.gangway.log.service;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
+import dev.gangway.log.replication.FlushPolicy;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
@@ -22,6 +23,8 @@ final class JobWriter {
     private final ShardState state;
     private final MedianClock clock;
 
+    private EpochAppendCounter appends = new EpochAppendCounter();
+
     JobWriter(Leader leader, MedianClock clock) {
         this.leader = leader;
         this.clock = clock;
@@ -34,14 +37,20 @@ final class JobWriter {
             // An attempt commits nothing before its fence is replicated, so a commit without a fence proves a loss.
             boolean dataLost = commit.committedEpoch() > commit.baseEpoch()
                     || (state.getJob().getAttempt() == 0 && commit.baseEpoch() > 0);
-            appendEntry(leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
-                    .writeLong(commit.attempt())
-                    .writeLong(commit.baseEpoch())
-                    .writeBoolean(dataLost));
+            appendEntry(
+                    leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
+                            .writeLong(commit.attempt())
+                            .writeLong(commit.baseEpoch())
+                            .writeBoolean(dataLost),
+                    FlushPolicy.IMMEDIATE);
+            appends = new EpochAppendCounter();
         }
         if (commit.attempt() == state.getJob().getAttempt()
                 && commit.committedEpoch() > state.getJob().getCommittedEpoch()) {
-            appendEntry(leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()));
+            appendEntry(
+                    leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()),
+                    FlushPolicy.AT_TICK);
+            appends.recordCommit(commit.committedEpoch());
         }
     }
 
@@ -69,7 +78,7 @@ final class JobWriter {
             nextOffsetByKey.put(
                     key, Long.valueOf(baseOffset + entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1));
         }
-        appendEntry(entry);
+        appendEntry(entry, appends.recordAppend(request.epoch()));
     }
 
     /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
@@ -97,7 +106,7 @@ final class JobWriter {
         }
     }
 
-    private void appendEntry(ByteBuf entry) {
-        leader.appendEntry(entry, Math.max(state.getClockMs(), clock.getTimeMs()));
+    private void appendEntry(ByteBuf entry, FlushPolicy flushPolicy) {
+        leader.appendEntry(entry, Math.max(state.getClockMs(), clock.getTimeMs()), flushPolicy);
     }
 }

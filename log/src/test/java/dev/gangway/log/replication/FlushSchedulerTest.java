@@ -26,7 +26,7 @@ class FlushSchedulerTest {
     @Test
     void flushesIdleShardAtOnce() {
         for (long timeUs = 0; timeUs < 10_000; timeUs += 3_000) {
-            scheduleAt(timeUs, scheduler::scheduleFlush);
+            scheduleAt(timeUs, () -> scheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));
         }
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(flushTimesMs).containsExactly(0L, 3L, 6L, 9L);
@@ -34,10 +34,10 @@ class FlushSchedulerTest {
 
     @Test
     void deferredEntryJoinsNextFlushOrWaitsForTick() {
-        scheduleAt(0, scheduler::scheduleFlushAtTick);
-        scheduleAt(10_000, scheduler::scheduleFlush);
+        scheduleAt(0, () -> scheduler.scheduleFlush(FlushPolicy.AT_TICK));
+        scheduleAt(10_000, () -> scheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));
         scheduleAt(50_000, scheduler::handleTick);
-        scheduleAt(60_000, scheduler::scheduleFlushAtTick);
+        scheduleAt(60_000, () -> scheduler.scheduleFlush(FlushPolicy.AT_TICK));
         scheduleAt(100_000, scheduler::handleTick);
         simulator.runFor(Duration.ofSeconds(1));
 
@@ -47,9 +47,9 @@ class FlushSchedulerTest {
     @Test
     void flushesBusyShardAtMaximumIntervalUnlessEntryIsUrgent() {
         for (long timeUs = 0; timeUs < 20_000; timeUs += 300) {
-            scheduleAt(timeUs, scheduler::scheduleFlush);
+            scheduleAt(timeUs, () -> scheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));
         }
-        scheduleAt(21_000, scheduler::scheduleImmediateFlush);
+        scheduleAt(21_000, () -> scheduler.scheduleFlush(FlushPolicy.IMMEDIATE));
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(flushTimesMs).containsExactly(0L, 2L, 10L, 18L, 21L);
     }
