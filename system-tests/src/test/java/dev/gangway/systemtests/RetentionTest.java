@@ -56,7 +56,8 @@ class RetentionTest {
                 assertThat(measureLogBytes()).isLessThanOrEqualTo(DISK_LIMIT_BYTES);
             }
         }
-        long maxReleaseWatermarkMs = System.currentTimeMillis() + periodCount * retentionMs;
+        // A period takes at least 1.5 retentions. State that outlived two more periods would accumulate threefold.
+        long maxReleaseWatermarkMs = System.currentTimeMillis() + 3 * retentionMs;
         assertThat(cluster.getClients().sumStartOffsets(job.getTopic(UNIQUE))).isPositive();
         JsonNode status = Waiting.waitUntil(
                 job::getStatus,
