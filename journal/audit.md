@@ -89,3 +89,39 @@ None was misread silently or crashed. 109 gave the original result; the others a
 | an input that is empty or has only a header | no output, exit code 0 | also a warning |
 | a node's file with a YAML syntax error | the previous line's number, and five lines from the parser | one line with the right number |
 | a node's file that is empty, or has a no-break space after its first colon | a message of Jackson, in one case with a class name | says that the file has no fields |
+
+## Third design review
+
+A model that had written none of them read most changes to the engine's main code from 9bdb57a to 9adb5c1, and the changes to existing tests since 9faf76c. It found no wrong result.
+
+### Rows before a replicated COMMIT
+
+| schedule | why it is safe | test |
+|---|---|---|
+| a power loss drops the entry everywhere, with or without a new attempt | every assignment repeats the commit, and a fence commits through its base epoch | `JobShardTest` (new) |
+| a deposed leader has missed a whole attempt | its fence would commit discarded batches, but needs a quorum, and no `COMMIT` overtakes it | `JobShardTest` (new) |
+| a deposed leader has appends that no other replica got | a partition has one writer, and a retry has the same bytes. The log does not check this; `LogRequest.Append` now states it | read only |
+| a standby copy reads a prefix of an epoch | any response may end at any batch; a restore waits for the replicated epoch | `JobShardTest`, for the wait |
+| the job ends before the entry is synced | the coordinator keeps an ended job while it has an output topic | read only |
+| segment roll, retention, repair | index files and deletions still follow committed entries, and a truncation rebuilds the index | `LogFaultSimulationTest`, seeds 70000 to 70299 |
+| a consumer's position or committed offset is beyond a new leader's end | it gets `NOT_LEADER_OR_FOLLOWER`, on which Java's `FetchCollector` and librdkafka's `rdkafka_fetcher.c` keep the position | `JobShardTest` |
+
+One property is weaker: a new leader's end offset can be below the old leader's until its fence, `JOIN` or segment start has committed. A consumer that seeks to the end
+just then starts a few epochs early. A deposed leader's end offset could already be stale, so this was documented and not changed.
+
+### Changed tests
+
+| commit | as strict as before? |
+|---|---|
+| da9be78 | yes; it adds traffic and keeps the limits |
+| 70c71f4 | yes; `-E` lets kcat continue after a connection error, and the exit code and rows are still checked |
+| bb4485e | yes; the traffic is longer because the rule needs 200 ms, and a new test fixes that boundary |
+| 4b7575f, cbd6ba6 | stricter |
+| 632c68f | stricter for leaks, but it allowed a release after 8 s, where the old ratio could fail after two periods of 3 s. Now 6 s |
+| a60e276 | yes; only waits were added. The second test no longer notices a host on which every event committed before the kill |
+| 6b83e33 | the same assertions, but these tests no longer produce to a cold cluster |
+
+### Design
+
+The producer gap limits stood in both `log` and `operators`, and are now `ProducerGaps`. `PartitionService.appendBatch` moved to the tests. `Replica` repeated its leader check three times.
+`AdminClient.getCoordinatorStatuses` stays, as the tests of two modules have no other view of the probes. No file needed a split, and the longest runs of `duplicates` are declarations and fixtures.

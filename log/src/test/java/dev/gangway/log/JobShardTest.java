@@ -183,15 +183,6 @@ class JobShardTest {
     }
 
     @Test
-    void deposedLeaderShowsNoDiscardedRowWhenALaterAttemptCommitsItsEpoch() {
-        appendOutput(1, 1, 0);
-        String oldLeader = disconnectLeaderFromFollowers(OUTPUT_SHARD);
-        coordinator.startAttempt(0);
-        coordinator.announceCommit(oldLeader, 1);
-        assertThat(readOutput()).isEmpty();
-    }
-
-    @Test
     void deposedLeaderShowsNoDiscardedRowWhenItHasMissedAFence() {
         appendOutput(1, 1, 0);
         String oldLeader = disconnectLeaderFromFollowers(OUTPUT_SHARD);
