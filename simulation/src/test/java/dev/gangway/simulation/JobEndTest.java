@@ -2,6 +2,7 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -50,7 +51,8 @@ class JobEndTest {
         var batch = Unpooled.wrappedBuffer(
                 MemoryRecords.withRecords(Compression.NONE, records).buffer());
         for (int index = 0; index < 2; index++) {
-            log.loop().executeTask(() -> log.service().appendBatch(1, topicId, 0, batch.copy(), result -> {}));
+            var batches = List.of(new ProducedBatch(0, batch.copy(), result -> {}));
+            log.loop().executeTask(() -> log.service().appendBatches(1, topicId, batches));
         }
         simulator.runFor(Duration.ofSeconds(1));
 

@@ -68,8 +68,14 @@ final class PartitionWriter {
             cluster.getLogEndpoint(leaderId)
                     .<PartitionService.ProduceResult>sendRequest(
                             settings.requestTimeoutMs(),
-                            (service, reply) -> service.appendBatch(
-                                    settings.producerId(), topic.id(), partition, encodeBatch(batch), reply),
+                            (service, reply) -> {
+                                ByteBuf data = encodeBatch(batch);
+                                service.appendBatches(
+                                        settings.producerId(),
+                                        topic.id(),
+                                        List.of(new PartitionService.ProducedBatch(partition, data, reply)));
+                                data.release();
+                            },
                             result -> {
                                 if (retryCount == retryCountAtSend) {
                                     handleResult(batch, result);
