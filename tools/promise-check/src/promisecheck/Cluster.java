@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 /** A local cluster, controlled only through {@code bin/gangway} and signals to its own pids. */
 final class Cluster implements AutoCloseable {
     /** {@code launcher} is the {@code bin/gangway} that starts the cluster first. */
-    record Shape(String launcher, int workerCount, String options) {
-        static final Shape SMALL = new Shape(LAUNCHER, 3, "--epoch-interval-ms 40 --worker-heap 1g --data-loops 1");
+    record Shape(String launcher, int workerCount, int logNodeCount, String options) {
+        static final Shape SMALL = new Shape(LAUNCHER, 3, 3, "--epoch-interval-ms 40 --worker-heap 1g --data-loops 1");
     }
 
     static final String LAUNCHER = System.getProperty("gangway.launcher");
@@ -34,9 +34,9 @@ final class Cluster implements AutoCloseable {
     Cluster(Path directory, int basePort, Shape shape, int slotsPerWorker) {
         this.directory = directory;
         launcher = shape.launcher();
-        startArguments = List.of(("cluster start --workers %d --slots %d --log-nodes 3 --coordinators 3 --base-port %d"
+        startArguments = List.of(("cluster start --workers %d --slots %d --log-nodes %d --coordinators 3 --base-port %d"
                         + " --log-heap 512m %s")
-                .formatted(shape.workerCount(), slotsPerWorker, basePort, shape.options())
+                .formatted(shape.workerCount(), slotsPerWorker, shape.logNodeCount(), basePort, shape.options())
                 .split(" "));
     }
 
@@ -105,6 +105,13 @@ final class Cluster implements AutoCloseable {
 
     JsonNode getJobStatus(String jobName) {
         return requireSuccess("job", "status", jobName, "--json").parseJson();
+    }
+
+    void awaitWatermark(String jobName, long time) throws Exception {
+        waitUntil(
+                "committed_watermark of " + jobName + " exceeds " + time,
+                60_000,
+                () -> getJobStatus(jobName).path("committed_watermark").asLong() > time);
     }
 
     static List<JsonNode> listNodes(JsonNode status, String role) {

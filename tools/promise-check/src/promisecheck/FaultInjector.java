@@ -12,9 +12,12 @@ final class FaultInjector {
     enum Target {
         WORKER,
         LOG_LEADER,
+        OUTPUT_LEADER,
+        OUTPUT_AND_COORDINATOR_LEADERS,
         COORDINATOR_LEADER,
         ONE_OF_EACH,
         TWO_LOG_NODES,
+        ALL_LOG_NODES,
         ALL_WORKERS,
         ALL_COORDINATORS,
         WHOLE_CLUSTER
@@ -141,12 +144,14 @@ final class FaultInjector {
         List<JsonNode> workers = Cluster.listNodes(status, "worker");
         List<JsonNode> logNodes = Cluster.listNodes(status, "log");
         List<JsonNode> coordinators = Cluster.listNodes(status, "coordinator");
-        List<String> inputLeaders = status.required("shards")
+        String shardKind =
+                target == Target.OUTPUT_LEADER || target == Target.OUTPUT_AND_COORDINATOR_LEADERS ? "OUTPUT" : "INPUT";
+        List<String> leaderIds = status.required("shards")
                 .valueStream()
-                .filter(shard -> shard.required("kind").asText().equals("INPUT"))
+                .filter(shard -> shard.required("kind").asText().equals(shardKind))
                 .map(shard -> shard.required("leader").asText())
                 .toList();
-        String leaderId = inputLeaders.get(random.nextInt(inputLeaders.size()));
+        String leaderId = leaderIds.get(random.nextInt(leaderIds.size()));
         JsonNode logLeader = logNodes.stream()
                 .filter(node -> node.required("id").asText().equals(leaderId))
                 .findFirst()
@@ -158,10 +163,12 @@ final class FaultInjector {
         JsonNode worker = workers.get(random.nextInt(workers.size()));
         return switch (target) {
             case WORKER -> List.of(worker);
-            case LOG_LEADER -> List.of(logLeader);
+            case LOG_LEADER, OUTPUT_LEADER -> List.of(logLeader);
+            case OUTPUT_AND_COORDINATOR_LEADERS -> List.of(logLeader, coordinatorLeader);
             case COORDINATOR_LEADER -> List.of(coordinatorLeader);
             case ONE_OF_EACH -> List.of(worker, logLeader, coordinatorLeader);
             case TWO_LOG_NODES -> List.of(logLeader, logNodes.get((logNodes.indexOf(logLeader) + 1) % logNodes.size()));
+            case ALL_LOG_NODES -> logNodes;
             case ALL_WORKERS -> workers;
             case ALL_COORDINATORS -> coordinators;
             case WHOLE_CLUSTER -> status.required("nodes").valueStream().toList();

@@ -29,6 +29,12 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
             checkProducer(producerRecords, causeCounts);
         }
         Report.printLine("records created on schedule: %s", causeCounts);
+        Map<Long, Long> lateCountsBySecond = new TreeMap<>();
+        records.stream()
+                .filter(record -> record.sent().isOnSchedule && record.reason() != null)
+                .filter(record -> !workload.traffic().isIrregular() || record.sent().producerIndex > 0)
+                .forEach(record -> lateCountsBySecond.merge(record.sent().appendTime / 1000, 1L, Long::sum));
+        Report.printLine("late records of the regular producers, by epoch second: %s", lateCountsBySecond);
     }
 
     /**

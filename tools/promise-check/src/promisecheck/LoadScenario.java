@@ -52,13 +52,7 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
 
         List<SentRecord> sent = runProducers(servers, injector, random, report);
         long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
-        Cluster.waitUntil(
-                "every window is committed",
-                60_000,
-                () -> cluster.getJobStatus(Workload.JOB_NAME)
-                                .path("committed_watermark")
-                                .asLong()
-                        > lastWindowEnd);
+        cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd);
         Map<TopicPartition, List<Row>> output = committedConsumer.finishReading();
         Map<TopicPartition, List<Row>> stored =
                 new RecordingConsumer(servers, allTopics, "read_committed", report).finishReading();
@@ -66,6 +60,9 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         logChecker.compareReads("read_committed", output, stored);
         logChecker.compareReads("read_uncommitted", uncommittedConsumer.finishReading(), stored);
         ResultChecker resultChecker = new ResultChecker(workload, output, sampler.finishSampling(), report);
+        if (workload.traffic().partitioner() == Workload.Partitioner.RANDOM) {
+            new ReplayChecker(cluster, workload, report).checkReplay(servers, lastWindowEnd, output);
+        }
         cluster.close();
         injector.getIntervals().forEach(new StallChecker(sent, output.values(), report)::checkStall);
 

@@ -12,6 +12,7 @@ import org.apache.commons.io.file.PathUtils;
 import promisecheck.FaultInjector.Action;
 import promisecheck.FaultInjector.Fault;
 import promisecheck.FaultInjector.Target;
+import promisecheck.Workload.Partitioner;
 import promisecheck.Workload.Traffic;
 
 /** Runs the named scenarios, or all. Exits with 1 if a promise is broken. */
@@ -23,7 +24,11 @@ public final class PromiseCheck {
             "stock-timeouts",
             "single-faults",
             "multiple-faults",
+            "output-failover",
+            "one-log-node",
             "many-partitions",
+            "sparse-30k",
+            "sparse-80k",
             "large-group",
             "sticky-1k",
             "sticky-100k");
@@ -81,7 +86,8 @@ public final class PromiseCheck {
 
     private static Scenario createScenario(String name, Random random) {
         int partitionCount = List.of(1, 2, 6, 7, 12).get(random.nextInt(5));
-        Traffic irregular = new Traffic(4_000, 3, false, true, false);
+        Traffic irregular = new Traffic(4_000, 3, Partitioner.ROUND_ROBIN, true, false);
+        Traffic manyPartitions = new Traffic(14_000, 2, Partitioner.ROUND_ROBIN, true, false);
         List<Fault> logFailovers = List.of(
                 new Fault(Target.LOG_LEADER, Action.KILL, 3_000),
                 new Fault(Target.LOG_LEADER, Action.PAUSE, 4_000),
@@ -93,7 +99,7 @@ public final class PromiseCheck {
             case "log-failover" -> new LoadScenario(Workload.createRandom(random, 7, irregular), 0, logFailovers);
             case "stock-timeouts" ->
                 new LoadScenario(
-                        Workload.createRandom(random, 6, new Traffic(4_000, 3, false, false, true)),
+                        Workload.createRandom(random, 6, new Traffic(4_000, 3, Partitioner.ROUND_ROBIN, false, true)),
                         0,
                         List.of(
                                 logFailovers.get(0),
@@ -116,22 +122,53 @@ public final class PromiseCheck {
                                         Target.ALL_COORDINATORS,
                                         Target.WHOLE_CLUSTER)
                                 .subList(0, 8));
+            case "output-failover" ->
+                new LoadScenario(
+                        Workload.createRandom(random, partitionCount, irregular),
+                        0,
+                        createFaults(
+                                random,
+                                Target.OUTPUT_LEADER,
+                                Target.OUTPUT_AND_COORDINATOR_LEADERS,
+                                Target.ALL_LOG_NODES));
+            case "one-log-node" ->
+                new LoadScenario(
+                        new Cluster.Shape(Cluster.LAUNCHER, 3, 1, Cluster.Shape.SMALL.options()),
+                        Workload.createRandom(random, partitionCount, irregular),
+                        0,
+                        createFaults(
+                                        random,
+                                        Target.OUTPUT_LEADER,
+                                        Target.OUTPUT_AND_COORDINATOR_LEADERS,
+                                        Target.ONE_OF_EACH,
+                                        Target.WHOLE_CLUSTER)
+                                .stream()
+                                .filter(fault -> fault.action() == Action.KILL || fault.action() == Action.PAUSE)
+                                .toList());
+            case "sparse-30k", "sparse-80k" -> {
+                int eventsPerSecond = name.equals("sparse-30k") ? 30_000 : 80_000;
+                Traffic sparse = new Traffic(eventsPerSecond, 4, Partitioner.RANDOM, true, false);
+                yield new LoadScenario(
+                        Workload.createRandom(random, 150, sparse),
+                        2,
+                        List.of(logFailovers.get(0), new Fault(Target.WORKER, Action.KILL, 500), logFailovers.get(2)));
+            }
             case "many-partitions" ->
                 new LoadScenario(
-                        Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false)),
+                        Workload.createRandom(random, 150, manyPartitions),
                         2,
                         logFailovers);
             case "large-group" ->
                 new LoadScenario(
-                        new Cluster.Shape(Cluster.LAUNCHER, 7, "--worker-heap 1g --data-loops 3"),
+                        new Cluster.Shape(Cluster.LAUNCHER, 7, 3, "--worker-heap 1g --data-loops 3"),
                         Workload.createRandom(random, 24, irregular).scaleJob(random.nextInt(21, 29)),
                         1,
                         createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS)
                                 .subList(0, 8));
             case "150-workers" ->
                 new LoadScenario(
-                        new Cluster.Shape(Cluster.LAUNCHER, 150, "--worker-heap 384m --data-loops 1"),
-                        Workload.createRandom(random, 150, new Traffic(14_000, 2, false, true, false))
+                        new Cluster.Shape(Cluster.LAUNCHER, 150, 3, "--worker-heap 384m --data-loops 1"),
+                        Workload.createRandom(random, 150, manyPartitions)
                                 .scaleJob(150),
                         1,
                         List.of(
@@ -144,7 +181,7 @@ public final class PromiseCheck {
                 String previousLauncher = Objects.requireNonNull(
                         System.getenv("PREVIOUS_GANGWAY"), "PREVIOUS_GANGWAY must name an earlier bin/gangway");
                 yield new LoadScenario(
-                        new Cluster.Shape(previousLauncher, 3, Cluster.Shape.SMALL.options()),
+                        new Cluster.Shape(previousLauncher, 3, 3, Cluster.Shape.SMALL.options()),
                         Workload.createRandom(random, partitionCount, irregular),
                         1,
                         List.of(
@@ -155,7 +192,8 @@ public final class PromiseCheck {
                                 new Fault(Target.WHOLE_CLUSTER, Action.KILL, 1_000)));
             }
             case "sticky-1k", "sticky-100k" -> {
-                Traffic sticky = new Traffic(name.equals("sticky-1k") ? 1_000 : 100_000, 2, true, false, true);
+                int eventsPerSecond = name.equals("sticky-1k") ? 1_000 : 100_000;
+                Traffic sticky = new Traffic(eventsPerSecond, 2, Partitioner.STICKY, false, true);
                 yield new LoadScenario(Workload.createRandom(random, 12, sticky), 0, List.of());
             }
             default -> throw new IllegalArgumentException(name);

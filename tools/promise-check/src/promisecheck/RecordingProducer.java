@@ -72,7 +72,10 @@ final class RecordingProducer extends Thread {
                 }
                 Event event =
                         codec.createEvent(codec.createId(random), scheduledTime - random.nextInt(DISORDER_MS), random);
-                sendEvent(event, true, (int) (index % workload.partitionCount()));
+                int partition = workload.traffic().partitioner() == Workload.Partitioner.RANDOM
+                        ? random.nextInt(workload.partitionCount())
+                        : (int) (index % workload.partitionCount());
+                sendEvent(event, true, partition);
                 // An event time ahead of the schedule raises a producer's newest time, so the others send none.
                 if (workload.traffic().isIrregular() && producerIndex == 0 && random.nextInt(5) == 0) {
                     sendEvent(createIrregularEvent(scheduledTime), false, random.nextInt(workload.partitionCount()));

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -16,10 +17,13 @@ import org.apache.kafka.common.TopicPartition;
 import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.Codec.CountRow;
 import promisecheck.RecordingConsumer.Row;
-import promisecheck.WatermarkSampler.Sample;
 
 /** Recomputes the canonical copies and the count rows, and compares them with the rows that a consumer received. */
-record ResultChecker(Workload workload, Map<TopicPartition, List<Row>> output, List<Sample> samples, Report report) {
+record ResultChecker(
+        Workload workload,
+        Map<TopicPartition, List<Row>> output,
+        NavigableMap<Long, Map<TopicPartition, Long>> endOffsetsByWatermark,
+        Report report) {
     private static final Comparator<ClassifiedRecord> CANONICAL_ORDER = Comparator.comparingLong(
                     ClassifiedRecord::getEffectiveTime)
             .thenComparing(ClassifiedRecord::isReportedLate)
@@ -206,16 +210,14 @@ record ResultChecker(Workload workload, Map<TopicPartition, List<Row>> output, L
     }
 
     private void checkVisibility(TopicPartition partition, Row row, long dueWatermark) {
-        for (Sample sample : samples) {
-            if (sample.committedWatermark() >= dueWatermark) {
-                long endOffset = sample.endOffsets().get(partition);
-                report.checkPromise(
-                        "every row up to committed_watermark is visible",
-                        row.offset() < endOffset,
-                        () -> "%s %s is due at %d; end offset %d at committed_watermark %d"
-                                .formatted(partition, row, dueWatermark, endOffset, sample.committedWatermark()));
-                return;
-            }
+        var sample = endOffsetsByWatermark.ceilingEntry(dueWatermark);
+        if (sample != null) {
+            long endOffset = sample.getValue().get(partition);
+            report.checkPromise(
+                    "every row up to committed_watermark is visible",
+                    row.offset() < endOffset,
+                    () -> "%s %s is due at %d; end offset %d at a committed_watermark of at least %d"
+                            .formatted(partition, row, dueWatermark, endOffset, sample.getKey()));
         }
     }
 }

@@ -37,9 +37,23 @@ record Workload(
         }
     }
 
+    enum Partitioner {
+        ROUND_ROBIN,
+        RANDOM,
+        STICKY
+    }
+
     /** {@code hasStockTimeouts} selects the default request timeout of 30 s and a buffer that fills within it. */
     record Traffic(
-            int eventsPerSecond, int producerCount, boolean isSticky, boolean isIrregular, boolean hasStockTimeouts) {}
+            int eventsPerSecond,
+            int producerCount,
+            Partitioner partitioner,
+            boolean isIrregular,
+            boolean hasStockTimeouts) {
+        boolean isSticky() {
+            return partitioner == Partitioner.STICKY;
+        }
+    }
 
     static Workload createRandom(Random random, int partitionCount, Traffic traffic) {
         long accountSlideMs = List.of(1L, 7L, 50L).get(random.nextInt(3));
