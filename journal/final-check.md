@@ -185,3 +185,57 @@ These were found by reading, and none was seen to fail.
 | `RecordClassesTest.emptyPartitionsDelayNoRowBeforeOrAfterARestart` | the killed worker still exists when `cluster start-node` looks for it: `killNode` does not wait for the exit |
 | tests that use `Event.getUpcomingTimeMs` and expect exact rows, and `pausedReaderMakesNoRecordLate` | a new producer needs over 2 s for its first acknowledgement |
 | tests that expect an unchanged `attempt`, such as `LogFailoverTest` | the host stalls a worker for longer than its silence timeout, 0.6 to 3 s |
+
+# The check of `9dcc498`
+
+A fifth check, by a model that had written none of the code, used new seeds and four new scenarios. It found no wrong row and no lost record, and changed no production code.
+The module `simulation` had not compiled since `3956bac`; `fc9c1d5` repairs its two callers of the removed method.
+
+## Runs
+
+Up to six clusters and the simulations shared one 32-core host, at a load average of up to 113. Each figure is one run.
+
+| command | seeds | result |
+|---|---|---|
+| `promise-check`: the ten earlier default scenarios, and `upgrade` from `37d1fa5` | 9501 to 9504 | no violation; the refusal took 1,754 ms |
+| `promise-check`: `multiple-faults`, `upgrade` | 9514, 9515 | no violation |
+| `promise-check output-failover` | 9506, 9508, 9512 | no violation in 36 faults |
+| `promise-check one-log-node` | 9506, 9513 | no violation in 16 faults |
+| `promise-check`: `sparse-30k`, `sparse-80k` | see below | no violation; each replay gave the same rows |
+| `promise-check 150-workers`, the only cluster | 9505 | no violation. Rows stopped for 0.4 s after a worker's kill, and for 2.8 s when a worker, a log node and a coordinator lost their disks. 1.9% late |
+| `chaos --faults 60` | 9510 | 61 faults, `EXACT`, 809,501 of 809,501 records confirmed, longest stall 19.4 s, longest catch-up 21.6 s, 0.02% late |
+| `simulation/run-seeds` | 90001 to 93000 | all passed: 53,037 faults, 5,227 restarts, 21.9 million records |
+| `LogFaultSimulationTest` | 95000 to 95499 | all passed |
+| `simulation/check-mutations 300` | 1 to 300 | all five detected, by 9, 118, 4, 5 and 18 seeds |
+
+Except with seeds 9501 to 9505 and 9511, `committed_watermark` was sampled every 50 ms instead of every 3 s, and each row had to be visible at every later sample.
+Up to 4.3% of the scheduled records were late behind a newer event time of their own producer, which the guarantees exclude. Seeds 9512 to 9515 also recorded when the
+two regular producers had late records: only at their start, before the first fault.
+
+| sticky partitioner, first 12 s of a cold cluster | 1,000 events/s | 100,000 events/s |
+|---|---|---|
+| alone on the host, seed 9511 | P99 **262 ms**, 0.56% late | P99 176 ms, 7 records late |
+| while five clusters and two builds started, seeds 9501 and 9504 | P99 **1,209 ms**, 23% late | P99 **7,489 ms**, **all late or expired** |
+
+## Sparse producers
+
+Four producers chose among 150 partitions at random, through two producer pauses of 1 s, a kill and a pause of a log leader, and a worker's kill.
+
+| events/s, seed | other load | late | when, for the three regular producers |
+|---|---|---|---|
+| 30,000, 9507 | up to three clusters, the simulation | **6.9%** | not recorded |
+| 30,000, 9509 | two clusters | **4.7%** | 35,000 at the start; **7,200 after each producer pause**, nearly its whole backlog; 5,200 after the leader's pause |
+| 30,000, 9509, the tool on ZGC | no cluster | 0.31% | 3,300 at the start; none after a producer pause or a kill; 566 from 3 s after the leader's pause, when each producer had several gaps of over 30 ms a second |
+| 30,000, 9516 | no cluster | 0.86% | 8,000 at the start; 338 at about the end of the second producer pause, not traced; none in a fault |
+| 80,000, 9507 | two clusters | 0.83% | not recorded |
+
+The third run repeated the second to record the gaps. Frequent gaps of over 30 ms end the sparse flag, and a sparse producer has no surplus credit, so its next idle gap ends its activity.
+That presumably explains the second run, whose gaps were not recorded. The contract allows it, since such a producer has gaps of over 50 ms; the guarantees now state it.
+
+## Other findings
+
+- A deposed leader may report a stale end offset for 2 s. Four `ListOffsets` requests that were sent to a paused leader all got `NOT_LEADER_OR_FOLLOWER` when it resumed.
+  A leader that is cut off was not tried; by reading, it answers. The guarantees now state that too.
+- `RetentionTest.memoryAndDiskLevelOff` now requires `state_bytes` of 0 within three retentions, instead of a ratio of two samples. By reading, that is at least as strict.
+
+Not checked: network faults and power loss outside the simulation, several hosts, 2M events/s, and the latency of a warm cluster.
