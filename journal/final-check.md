@@ -228,6 +228,7 @@ Four producers chose among 150 partitions at random, through two producer pauses
 | 30,000, 9509, the tool on ZGC | no cluster | 0.31% | 3,300 at the start; none after a producer pause or a kill; 566 from 3 s after the leader's pause, when each producer had several gaps of over 30 ms a second |
 | 30,000, 9516 | no cluster | 0.86% | 8,000 at the start; 338 at about the end of the second producer pause, not traced; none in a fault |
 | 80,000, 9507 | two clusters | 0.83% | not recorded |
+| 80,000, 9516 | no cluster | 0.55% | 6,400 at the start; none later |
 
 The third run repeated the second to record the gaps. Frequent gaps of over 30 ms end the sparse flag, and a sparse producer has no surplus credit, so its next idle gap ends its activity.
 That presumably explains the second run, whose gaps were not recorded. The contract allows it, since such a producer has gaps of over 50 ms; the guarantees now state it.
