@@ -13,3 +13,10 @@ third. All were exact. Latency is the live job's, in ms; alone its P99 is about 
 | also smaller epochs for a backlog on a shared loop, sized by a latency target; three drafts | 100 to 115 | 149 to 167 | 1.09M to 1.64M |
 
 The scheduler and the slices were not measured separately. The remaining tail is probably queueing in shared connections and in the log, since it follows the size of the draining job's epochs. The rule that sizes those epochs was not finished or tested, and is not committed.
+
+`9242e2b` and `7f41e8e` then ran `benchmarks/isolation --data-parent /dev/shm` alternately on a host with no other work. All runs were exact, and the third pair had some steal. With these figures, sizing the epochs is not needed.
+
+| variant | P50 | P99 | drain rate alone, events/s |
+|---|---|---|---|
+| before | 149, 132, 144 | 249, 200, 255 | 1.62M, 1.73M, 1.23M |
+| chosen | 98, 95, 105 | 130, 112, 146 | 1.59M, 1.83M, 1.27M |

@@ -165,3 +165,16 @@ Pausing all workers moved no coordinator leadership and excluded no log node. Th
 to the first commit; the rest was not traced.
 
 The small cluster's two runs on `a5c92e0` (59M and 52M events, exact) had 0.10% and 1.84% late records. With a generator that started on time, this one had 0.0011%.
+
+## The fourth series
+
+Commit `9dcc498`. Pre-touched heaps cut the generators' lag to 7 ms at P99, and all ten recounts were exact, but latency was the worst since the first series.
+
+| attempt | result |
+|---|---|
+| ranking 52 hosts by their steal under a synthetic load, and giving the best to the log and the workers | failed. Four minutes later, five of the 18 best hosts lost 1.3 to 2.2 cores |
+| draining those five log nodes | samples of P99 stayed between 330 and 1,000 ms; other hosts began to lose about a core |
+| pausing the ten recounts, which each read the whole input, for 20 s | 340 to 470 ms |
+
+The previous engine was as slow on the same hosts; see [log-group-commit.md](log-group-commit.md#job-shards). Excluding slow hosts sooner was only reasoned about: detection takes seconds, each move is itself a peak,
+and 1% of a run is under 4 s. [backlog.md](backlog.md) traces the two open findings on the first commit and the drain rate.
