@@ -34,9 +34,12 @@ final class InputBatches {
     }
 
     static ByteBuf stampBatch(ByteBuf batch, long baseOffset, long appendTimeMs) {
-        int flags = RecordBatches.LOG_APPEND_TIME_FLAG | RecordBatches.ALL_PARTITIONS_FLAG;
-        return batch.setLong(RecordBatches.BASE_OFFSET_OFFSET, baseOffset)
-                .setLong(RecordBatches.MAX_TIMESTAMP_OFFSET, appendTimeMs)
-                .setShort(RecordBatches.ATTRIBUTES_OFFSET, batch.getShort(RecordBatches.ATTRIBUTES_OFFSET) | flags);
+        return addFlags(batch, RecordBatches.LOG_APPEND_TIME_FLAG | RecordBatches.ALL_PARTITIONS_FLAG)
+                .setLong(RecordBatches.BASE_OFFSET_OFFSET, baseOffset)
+                .setLong(RecordBatches.MAX_TIMESTAMP_OFFSET, appendTimeMs);
+    }
+
+    static ByteBuf addFlags(ByteBuf batch, int flags) {
+        return batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, batch.getShort(RecordBatches.ATTRIBUTES_OFFSET) | flags);
     }
 }

@@ -66,7 +66,6 @@ class ReplayAfterRetentionTest {
                 PRODUCER_ID,
                 Compression.NONE,
                 List.of(InputBatches.encodeEvent(offset, eventTimeMs)));
-        int attributes = batch.getShort(RecordBatches.ATTRIBUTES_OFFSET);
-        return batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, attributes | RecordBatches.SPARSE_PRODUCER_FLAG);
+        return InputBatches.addFlags(batch, RecordBatches.SPARSE_PRODUCER_FLAG);
     }
 }

@@ -123,8 +123,7 @@ class ReplayPropertyTest {
                 ByteBuf batch = InputBatches.createBatch(offset, clockMs, producer, Compression.NONE, values);
                 batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? 1 : -1);
                 if (producer != 1 && random.nextInt(10) > 0) {
-                    int attributes = batch.getShort(RecordBatches.ATTRIBUTES_OFFSET);
-                    batch.setShort(RecordBatches.ATTRIBUTES_OFFSET, attributes | RecordBatches.SPARSE_PRODUCER_FLAG);
+                    InputBatches.addFlags(batch, RecordBatches.SPARSE_PRODUCER_FLAG);
                 }
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
