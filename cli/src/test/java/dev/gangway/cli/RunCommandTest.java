@@ -116,7 +116,7 @@ class RunCommandTest {
                     user,time/ann,1,500            | line 2: the row has 3 cells, but the header has 2
                     user,time/ann,2026-03-02 09:00 | line 2: field time: expected epoch milliseconds or ISO 8601 with an offset
                     /[{"user": 1, "time": 1}]      | line 2: expected one JSON object on each line
-                    {"time": 1}                    | line 1: field user: missing
+                    {"user": 1}                    | line 1: field time: missing
                     """)
     void refusesUnusableFile(String lines, String expected) throws IOException {
         CommandResult result = runJsonJob(lines.replace('/', '\n'));

@@ -5,6 +5,7 @@ import static dev.gangway.systemtests.support.TestJob.EXCEPTIONS;
 import static dev.gangway.systemtests.support.TestJob.INPUT;
 import static dev.gangway.systemtests.support.TestJob.MERCHANT_COUNTS;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -146,6 +148,42 @@ class JobLifecycleTest {
         assertThat(job.readCountRows(MERCHANT_COUNTS)).isNotEmpty().allMatch(row -> row.windowEnd() <= removalMs);
         job.getWindows().remove(1);
         job.verifyCommittedOutput();
+    }
+
+    /** Each update replays the events that were held, and half of them lack the key of the stage that it changes. */
+    @Test
+    void stageWhoseKeyIsOftenMissingChangesNoOtherRow() throws Exception {
+        TestJob job = cluster.createJob("optional", 2)
+                .setField("/source/format", "json")
+                .setField("/source/max_out_of_orderness", "1s")
+                .submitJob();
+        ObjectNode addedWindow = job.getWindows().get(0).deepCopy();
+        addedWindow.put("key", "terminal_id").put("output", job.getTopic("added"));
+        AtomicLong eventCount = new AtomicLong();
+        try (EventProducer producer = job.createProducer()) {
+            producer.repeatTask(2, () -> {
+                long id = eventCount.getAndIncrement();
+                String json = new Event(id, 7, System.currentTimeMillis()).formatJson();
+                producer.sendValue(
+                        0, (id % 2 == 0 ? json : json.replace("}", ", \"terminal_id\": 3}")).getBytes(UTF_8));
+            });
+            job.waitForCommit();
+            job.getWindows().add(addedWindow);
+            cluster.runSuccessfully("job update", job.writeFile());
+            job.waitForCommit();
+            job.getWindows().remove(2);
+            cluster.runSuccessfully("job update", job.writeFile());
+            job.waitForCommit();
+        }
+        job.waitForCommit();
+
+        assertThat(job.readJsonRows(UNIQUE)).hasSize(eventCount.intValue()).doesNotHaveDuplicates();
+        assertThat(job.readJsonRows(EXCEPTIONS).stream()
+                        .filter(row -> !row.path("reason").asText().equals("late")))
+                .isNotEmpty()
+                .doesNotHaveDuplicates()
+                .allMatch(row -> row.path("detail").asText().equals("field terminal_id: missing"))
+                .allMatch(row -> row.path("offset").asLong() % 2 == 0);
     }
 
     @Test

@@ -44,6 +44,7 @@ final class LocalSource implements RowSink, EventSink {
     private long exceptionCount;
     private String firstException = "";
     private long firstSecondsLine;
+    private String firstMissingKey = "";
 
     LocalSource(JobSpec job, EventSink downstream) {
         this.job = job;
@@ -87,6 +88,12 @@ final class LocalSource implements RowSink, EventSink {
         if (firstSecondsLine == 0 && effectiveTime >= MIN_SECONDS && effectiveTime <= MAX_SECONDS) {
             firstSecondsLine = offset;
         }
+        for (int index = 0; index < job.windows().size() && firstMissingKey.isEmpty(); index++) {
+            if (event.getWindowKey(index).isMissing()) {
+                firstMissingKey =
+                        "line " + offset + ": field " + job.windows().get(index).keyField() + " has no valid key";
+            }
+        }
         downstream.onEvent(event, effectiveTime, late, partition, offset);
     }
 
@@ -118,6 +125,10 @@ final class LocalSource implements RowSink, EventSink {
         if (exceptionCount > 0) {
             warnings.add(firstException + " (" + exceptionCount + " of " + (exceptionCount + eventCount)
                     + " rows were not counted; see the rows of " + job.exceptionsTopic() + ")");
+        }
+        if (!firstMissingKey.isEmpty()) {
+            warnings.add(firstMissingKey + " (its window stage skips such rows; see the rows of "
+                    + job.exceptionsTopic() + ")");
         }
         if (firstSecondsLine != 0) {
             warnings.add("line " + firstSecondsLine + ": " + job.source().eventTimeField()

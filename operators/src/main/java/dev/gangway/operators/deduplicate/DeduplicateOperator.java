@@ -4,6 +4,7 @@ import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.exception.ExceptionRecords;
+import dev.gangway.operators.exception.MissingKeyRows;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.ExceptionRows;
@@ -17,18 +18,19 @@ import java.util.Objects;
 
 /**
  * The deduplicate stage of one member and attempt. For each canonical copy it writes a unique row and a changelog
- * entry, routes a count to each window stage, and reports the copy if it is late.
+ * entry, routes a count to each window stage whose key it has, and reports the copy if it is late or lacks a key.
  */
 public final class DeduplicateOperator {
     private final ExceptionRows lateRows;
+    private final MissingKeyRows missingKeyRows;
     private final boolean writesUniqueRows;
     private final WindowRouter[] windowRouters;
     private final ReleasedRecords released = new ReleasedRecords();
     private final CanonicalCopies copies = new CanonicalCopies();
     private final RecordBatchWriter rowWriter = new RecordBatchWriter();
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
-    private final ByteWriter lateRecord = new ByteWriter(256);
-    private final Key lateId = new Key();
+    private final ByteWriter reportRecord = new ByteWriter(256);
+    private final Key reportedId = new Key();
     private long combinedWatermark = Long.MIN_VALUE;
     private long uniqueCount;
     private long duplicateCount;
@@ -36,6 +38,7 @@ public final class DeduplicateOperator {
     /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
     public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
         lateRows = new ExceptionRows(job.source().eventTimeField());
+        missingKeyRows = new MissingKeyRows(job);
         writesUniqueRows =
                 Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
         WindowRouter.Combining combining = combine ? WindowRouter.Combining.PER_SLIDE : WindowRouter.Combining.NONE;
@@ -47,14 +50,14 @@ public final class DeduplicateOperator {
     /**
      * Processes the held events of {@code group} whose effective time is below {@code watermark}.
      *
-     * @param lateReports has the same key group, and is advanced to {@code watermark} afterwards
+     * @param reports has the same key group, and is advanced to {@code watermark} afterwards
      */
     public void advanceWatermark(
             DeduplicateKeyGroup group,
             long watermark,
             BatchSink uniqueRows,
             BatchSink changelog,
-            ExceptionKeyGroup lateReports) {
+            ExceptionKeyGroup reports) {
         if (watermark != combinedWatermark) {
             // A combined count has a single effective time, so it must not span two epochs.
             flushCounts();
@@ -69,7 +72,7 @@ public final class DeduplicateOperator {
             copies.selectCopies(released, group.ids);
             int copyCount = copies.getCopyCount();
             for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-                writeCopy(copies.getRecordIndex(copyIndex), lateReports);
+                writeCopy(copies.getRecordIndex(copyIndex), reports);
             }
             uniqueCount += copyCount;
             duplicateCount += released.getRecordCount() - copyCount;
@@ -93,7 +96,7 @@ public final class DeduplicateOperator {
         return duplicateCount;
     }
 
-    private void writeCopy(int recordIndex, ExceptionKeyGroup lateReports) {
+    private void writeCopy(int recordIndex, ExceptionKeyGroup reports) {
         byte[] array = released.getArray();
         int record = released.getOffset(recordIndex);
         long effectiveTime = released.getEffectiveTime(recordIndex);
@@ -104,29 +107,51 @@ public final class DeduplicateOperator {
         long latenessMs = Bytes.getVarint(array, position);
         position += Bytes.getVarintSize(latenessMs);
         long eventTime = effectiveTime - latenessMs;
-        for (WindowRouter windowRouter : windowRouters) {
+        for (int windowIndex = 0; windowIndex < windowRouters.length; windowIndex++) {
             int keyLength = Key.getEncodedLength(array, position);
-            windowRouter.routeEvent(array, position, keyLength, eventTime, effectiveTime);
+            if (Key.isMissing(array, position)) {
+                missingKeyRows.addMissingKey(windowIndex, array, position);
+            } else {
+                windowRouters[windowIndex].routeEvent(array, position, keyLength, eventTime, effectiveTime);
+            }
             position += keyLength;
+        }
+        if (missingKeyRows.hasMissingKeys()) {
+            reportMissingKeys(array, record, Bytes.getLong(array, position), effectiveTime, reports);
+            position += Long.BYTES;
         }
         if (writesUniqueRows) {
             rowWriter.appendRow(null, array, position, released.getEndOffset(recordIndex) - position);
             rowWriter.setTimestampMs(Math.max(0, effectiveTime));
         }
         if (latenessMs != 0) {
-            reportLateCopy(array, record, eventTime, effectiveTime, lateReports);
+            reportLateCopy(array, record, eventTime, effectiveTime, reports);
         }
     }
 
     private void reportLateCopy(
-            byte[] array, int record, long eventTime, long effectiveTime, ExceptionKeyGroup lateReports) {
+            byte[] array, int record, long eventTime, long effectiveTime, ExceptionKeyGroup reports) {
         ByteWriter row = lateRows.encodeLateRow(
-                lateId.setEncoded(array, record + EventRecords.ID_OFFSET),
+                reportedId.setEncoded(array, record + EventRecords.ID_OFFSET),
                 eventTime,
                 effectiveTime,
                 EventRecords.getPartition(array, record),
                 EventRecords.getInputOffset(array, record));
-        ExceptionRecords.encodeRecord(lateRecord, lateId, effectiveTime, row);
-        lateReports.acceptRecord(lateRecord.getArray(), 0, lateRecord.getLength());
+        addReport(row, effectiveTime, reports);
+    }
+
+    private void reportMissingKeys(
+            byte[] array, int record, long partitionWatermark, long effectiveTime, ExceptionKeyGroup reports) {
+        ByteWriter row = missingKeyRows.takeRow(
+                reportedId.setEncoded(array, record + EventRecords.ID_OFFSET),
+                partitionWatermark,
+                EventRecords.getPartition(array, record),
+                EventRecords.getInputOffset(array, record));
+        addReport(row, effectiveTime, reports);
+    }
+
+    private void addReport(ByteWriter row, long effectiveTime, ExceptionKeyGroup reports) {
+        ExceptionRecords.encodeRecord(reportRecord, reportedId, effectiveTime, row);
+        reports.acceptRecord(reportRecord.getArray(), 0, reportRecord.getLength());
     }
 }

@@ -9,7 +9,8 @@ import dev.gangway.operators.format.Key;
  * The shuffle record of an event on its way to the deduplicate stage.
  *
  * <p>Layout: effective time (long), input offset (long), input partition (int), id, lateness (varint: effective time
- * minus event time), one key for each window stage, and the value if the job writes unique rows.
+ * minus event time), one key for each window stage, the partition's watermark (long) if one of those is missing, and
+ * the value if the job writes unique rows.
  */
 final class EventRecords {
     static final int ID_OFFSET = 2 * Long.BYTES + Integer.BYTES;
@@ -23,15 +24,23 @@ final class EventRecords {
     static void encodeHeader(
             ByteWriter record, DecodedEvent event, int windowCount, long effectiveTime, int partition, long offset) {
         record.clear();
-        record.reserveBytes(ID_OFFSET + Bytes.MAX_VARINT_BYTES + (1 + windowCount) * Key.MAX_WORDS * Long.BYTES);
+        record.reserveBytes(
+                ID_OFFSET + Bytes.MAX_VARINT_BYTES + Long.BYTES + (1 + windowCount) * Key.MAX_WORDS * Long.BYTES);
         byte[] array = record.getArray();
         Bytes.putLong(array, 0, effectiveTime);
         Bytes.putLong(array, INPUT_OFFSET_OFFSET, offset);
         Bytes.putInt(array, PARTITION_OFFSET, partition);
         int position = event.getId().copyTo(array, ID_OFFSET);
         position = Bytes.putVarint(array, position, effectiveTime - event.getEventTimeMs());
+        boolean hasMissingKey = false;
         for (int windowIndex = 0; windowIndex < windowCount; windowIndex++) {
-            position = event.getWindowKey(windowIndex).copyTo(array, position);
+            Key key = event.getWindowKey(windowIndex);
+            hasMissingKey |= key.isMissing();
+            position = key.copyTo(array, position);
+        }
+        if (hasMissingKey) {
+            Bytes.putLong(array, position, event.getWatermark());
+            position += Long.BYTES;
         }
         record.truncate(position);
     }

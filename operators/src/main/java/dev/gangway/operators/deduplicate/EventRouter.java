@@ -2,6 +2,7 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.exception.ExceptionRecords;
+import dev.gangway.operators.exception.MissingKeyRows;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.ExceptionRows;
@@ -18,6 +19,7 @@ public final class EventRouter implements EventSink {
     private final RecordRouter router;
     private final int windowCount;
     private final ExceptionRows lateRows;
+    private final MissingKeyRows missingKeyRows;
     private final ByteWriter record = new ByteWriter(256);
 
     /** Empty if the job has a deduplicate stage. */
@@ -27,6 +29,7 @@ public final class EventRouter implements EventSink {
         this.job = job;
         this.router = router;
         lateRows = new ExceptionRows(job.source().eventTimeField());
+        missingKeyRows = new MissingKeyRows(job);
         windowCount = job.windows().size();
         // A later watermark may fall between any two effective times, so only equal ones can be combined here.
         windowRouters = job.deduplicate() != null
@@ -41,6 +44,10 @@ public final class EventRouter implements EventSink {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         if (deduplicate == null) {
             routeToWindows(event, effectiveTime);
+            if (missingKeyRows.hasMissingKeys()) {
+                ByteWriter row = missingKeyRows.takeRow(null, event.getWatermark(), partition, offset);
+                onException(null, effectiveTime, partition, offset, row);
+            }
             if (late) {
                 ByteWriter row = lateRows.encodeLateRow(null, event.getEventTimeMs(), effectiveTime, partition, offset);
                 onException(null, effectiveTime, partition, offset, row);
@@ -70,9 +77,13 @@ public final class EventRouter implements EventSink {
     private void routeToWindows(DecodedEvent event, long effectiveTime) {
         for (int windowIndex = 0; windowIndex < windowCount; windowIndex++) {
             Key key = event.getWindowKey(windowIndex);
-            windowRouters
-                    .get(windowIndex)
-                    .routeEvent(key.getBytes(), 0, key.getLength(), event.getEventTimeMs(), effectiveTime);
+            if (key.isMissing()) {
+                missingKeyRows.addMissingKey(windowIndex, key.getBytes(), 0);
+            } else {
+                windowRouters
+                        .get(windowIndex)
+                        .routeEvent(key.getBytes(), 0, key.getLength(), event.getEventTimeMs(), effectiveTime);
+            }
         }
     }
 }

@@ -85,6 +85,8 @@ final class AvroEventDecoder implements EventDecoder {
                     step.type.skipDatum(input, 0);
                 } else if (readField(step, usage)) {
                     idReadable |= usage.id();
+                } else if (!usage.isRequired()) {
+                    usage.markKeysMissing(MissingKeyCause.NULL);
                 } else if (nullField == null) {
                     // Decoding continues, since the id may be a later field.
                     nullField = step.name;
@@ -94,7 +96,7 @@ final class AvroEventDecoder implements EventDecoder {
             }
         }
         if (nullField != null) {
-            throw EventField.describeFailure(nullField, new MalformedDataException("value is null"));
+            throw EventField.describeFailure(nullField, new MalformedDataException(MissingKeyCause.NULL.getDetail()));
         }
         if (input.getRemaining() > 0) {
             throw new MalformedDataException(input.getRemaining() + " trailing bytes after field "
@@ -144,12 +146,14 @@ final class AvroEventDecoder implements EventDecoder {
     private void readContent(Step step, AvroType branch, EventField usage) {
         int start = branch.skipContent(input);
         int length = input.getPosition() - start;
-        if (step.onlyKey != null) {
+        if (length > Key.MAX_CONTENT_BYTES) {
+            usage.markKeysMissing(MissingKeyCause.TOO_LONG);
+        } else if (step.onlyKey != null) {
             assignContent(step.onlyKey, branch, start, length);
-            return;
-        }
-        for (Key key : usage.keys()) {
-            assignContent(key, branch, start, length);
+        } else {
+            for (Key key : usage.keys()) {
+                assignContent(key, branch, start, length);
+            }
         }
         if (usage.eventTime()) {
             event.setEventTimeMs(timeParser.parseTime(input.getArray(), start, length));

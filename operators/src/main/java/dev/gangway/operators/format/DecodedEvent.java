@@ -7,6 +7,7 @@ public final class DecodedEvent {
     private final Key id = new Key();
     private final Key[] windowKeys;
     private long eventTimeMs;
+    private long watermark;
     private byte[] valueArray = new byte[0];
     private int valueOffset;
     private int valueLength;
@@ -21,7 +22,7 @@ public final class DecodedEvent {
         return id;
     }
 
-    /** {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. */
+    /** {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. The key may be {@link Key#isMissing() missing}. */
     public Key getWindowKey(int windowIndex) {
         return windowKeys[windowIndex];
     }
@@ -32,6 +33,15 @@ public final class DecodedEvent {
 
     public void setEventTimeMs(long eventTimeMs) {
         this.eventTimeMs = eventTimeMs;
+    }
+
+    /** The watermark of the record's partition at the record. */
+    public long getWatermark() {
+        return watermark;
+    }
+
+    public void setWatermark(long watermark) {
+        this.watermark = watermark;
     }
 
     public byte[] getValueArray() {

@@ -13,7 +13,8 @@ public interface EventDecoder {
     }
 
     /**
-     * Returns the event in an object that the next call overwrites; its value is not set.
+     * Returns the event in an object that the next call overwrites; its value is not set. Whether a value is
+     * malformed does not depend on the window stages: a window key that it lacks is {@link Key#isMissing() missing}.
      *
      * @throws MalformedDataException with the cause and the name of the field
      */

@@ -40,6 +40,25 @@ record EventField(String name, Key[] keys, boolean id, boolean eventTime) {
         return fields;
     }
 
+    /**
+     * Records that the field's value is no key. That concerns only the window stages that use it.
+     *
+     * @throws MalformedDataException if the field is the deduplication key
+     */
+    void markKeysMissing(MissingKeyCause cause) {
+        if (id) {
+            throw new MalformedDataException(cause.getDetail());
+        }
+        for (Key key : keys) {
+            key.setMissing(cause);
+        }
+    }
+
+    /** Whether a record without a value in this field is malformed. */
+    boolean isRequired() {
+        return id || eventTime;
+    }
+
     /** Adds the name of the field to the detail of {@code cause}. */
     static MalformedDataException describeFailure(String fieldName, MalformedDataException cause) {
         return new MalformedDataException("field " + fieldName + ": " + cause.getDetail());

@@ -23,7 +23,8 @@ public final class ExceptionRows {
         MALFORMED,
         FUTURE,
         EXPIRED,
-        LATE
+        LATE,
+        MISSING_KEY
     }
 
     private final ByteWriter row = new ByteWriter(256);

@@ -119,28 +119,43 @@ final class JsonEventDecoder implements EventDecoder {
     }
 
     private void convertMember(Member member) {
+        EventField field = member.field;
         Token token = member.tokenOrdinal == MISSING ? null : TOKENS[member.tokenOrdinal];
         if (token == null || token == Token.NULL) {
-            throw new MalformedDataException(token == null ? "missing" : "value is null");
+            rejectValue(field, token == null ? MissingKeyCause.ABSENT : MissingKeyCause.NULL);
+        } else if (token == Token.OTHER) {
+            if (field.eventTime()) {
+                throw new MalformedDataException("expected a number or a string");
+            }
+            field.markKeysMissing(MissingKeyCause.WRONG_TYPE);
+        } else if (token != Token.ESCAPED_STRING) {
+            assignField(field, token, text, member.start, member.end - member.start);
+        } else {
+            byte[] content = unescapeString(member.start, member.end);
+            if (content == null) {
+                rejectValue(field, MissingKeyCause.UNPAIRED_SURROGATE);
+            } else {
+                assignField(field, token, content, 0, content.length);
+            }
         }
-        boolean key = member.field.keys().length > 0;
-        if (token == Token.OTHER || (token == Token.DECIMAL && key)) {
-            throw new MalformedDataException(key ? "expected an integer or a string" : "expected a number or a string");
-        }
-        if (token != Token.ESCAPED_STRING) {
-            assignField(member.field, text, member.start, member.end - member.start);
-            return;
-        }
-        byte[] content = unescapeString(member.start, member.end);
-        if (content == null) {
-            throw new MalformedDataException("string has an unpaired surrogate");
-        }
-        assignField(member.field, content, 0, content.length);
     }
 
-    private void assignField(EventField field, byte[] content, int offset, int length) {
-        for (Key key : field.keys()) {
-            key.setString(content, offset, length);
+    private static void rejectValue(EventField field, MissingKeyCause cause) {
+        if (field.isRequired()) {
+            throw new MalformedDataException(cause.getDetail());
+        }
+        field.markKeysMissing(cause);
+    }
+
+    private void assignField(EventField field, Token token, byte[] content, int offset, int length) {
+        if (token == Token.DECIMAL) {
+            field.markKeysMissing(MissingKeyCause.WRONG_TYPE);
+        } else if (length > Key.MAX_CONTENT_BYTES) {
+            field.markKeysMissing(MissingKeyCause.TOO_LONG);
+        } else {
+            for (Key key : field.keys()) {
+                key.setString(content, offset, length);
+            }
         }
         if (field.eventTime()) {
             event.setEventTimeMs(timeParser.parseTime(content, offset, length));

@@ -17,6 +17,7 @@ import java.util.Arrays;
  * 10       1 to 256 other bytes: length - 1, then the bytes
  * 11       no bytes
  * 12       a string of 224 to 256 bytes: length - 1, then UTF-8
+ * 16..31   no key: the {@link MissingKeyCause}; never stored
  * 32..255  a string of tag - 32 bytes: UTF-8
  * </pre>
  */
@@ -29,9 +30,12 @@ public final class Key {
     private static final int BYTES_TAG = 10;
     private static final int EMPTY_BYTES_TAG = 11;
     private static final int LONG_STRING_TAG = 12;
+    private static final int MISSING_TAG = 16;
     private static final int SHORT_STRING_TAG = 32;
     private static final int MAX_SHORT_STRING_BYTES = 255 - SHORT_STRING_TAG;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private static final MissingKeyCause[] MISSING_KEY_CAUSES = MissingKeyCause.values();
 
     private final byte[] bytes = new byte[MAX_WORDS * Long.BYTES];
     private int length = 1;
@@ -87,6 +91,32 @@ public final class Key {
             return setContent(EMPTY_BYTES_TAG, 1, source, offset, 0);
         }
         return setContent(BYTES_TAG, 2, source, offset, byteCount);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public Key setMissing(MissingKeyCause cause) {
+        bytes[0] = (byte) (MISSING_TAG + cause.ordinal());
+        length = 1;
+        return this;
+    }
+
+    /** Whether the encoding that starts at {@code offset} is that of {@link #setMissing}. */
+    public static boolean isMissing(byte[] source, int offset) {
+        return (source[offset] & 0xF0) == MISSING_TAG;
+    }
+
+    public boolean isMissing() {
+        return isMissing(bytes, 0);
+    }
+
+    /** Requires {@link #isMissing(byte[], int)}. */
+    public static MissingKeyCause getMissingCause(byte[] source, int offset) {
+        return MISSING_KEY_CAUSES[source[offset] - MISSING_TAG];
+    }
+
+    /** Whether this is a string or a byte sequence of length 0. */
+    public boolean isEmpty() {
+        return getTag() == SHORT_STRING_TAG || getTag() == EMPTY_BYTES_TAG;
     }
 
     /** Copies the encoding that starts at {@code offset}. */
@@ -156,7 +186,7 @@ public final class Key {
             case UUID_TAG -> 1 + KeyText.UUID_BYTES;
             case EMPTY_BYTES_TAG -> 1;
             case BYTES_TAG, LONG_STRING_TAG -> 3 + (source[offset + 1] & 0xFF);
-            default -> 1 + tag - SHORT_STRING_TAG;
+            default -> 1 + Math.max(0, tag - SHORT_STRING_TAG);
         };
     }
 

@@ -26,6 +26,7 @@ final class RecordClassifier {
     private final TimeDetails timeDetails;
     private final ExceptionRows exceptionRows;
     private final long maxClockSkewMs;
+    private final JobSpec.@Nullable Deduplicate deduplicate;
     private final long expiryMs;
     private final Map<Reason, Long> exceptionCounts = new EnumMap<>(Reason.class);
     private long onTimeCount;
@@ -37,19 +38,9 @@ final class RecordClassifier {
         decoder = EventDecoder.createDecoder(job);
         timeDetails = new TimeDetails(job);
         maxClockSkewMs = job.source().maxClockSkewMs();
-        expiryMs = findExpiryMs(job);
-    }
-
-    /** Without deduplication, a record is expired when it is too old for every open window. */
-    private static long findExpiryMs(JobSpec job) {
-        JobSpec.Deduplicate deduplicate = job.deduplicate();
-        if (deduplicate != null) {
-            return deduplicate.retentionMs();
-        }
-        return job.windows().stream()
-                .mapToLong(JobSpec.Window::findLargestSizeMs)
-                .max()
-                .orElse(0);
+        deduplicate = job.deduplicate();
+        // A class must not depend on the window stages, so the limit is the largest size that any stage can have.
+        expiryMs = deduplicate == null ? JobSpec.MAX_DURATION_MS : deduplicate.retentionMs();
     }
 
     /** Classifies the cursor's current record and adds its event time to {@code batch}. */
@@ -64,6 +55,11 @@ final class RecordClassifier {
             event = decoder.decodeValue(record.getArray(), record.getValueOffset(), length);
         } catch (MalformedDataException e) {
             reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
+            return;
+        }
+        if (deduplicate != null && event.getId().isEmpty()) {
+            String detail = "field " + deduplicate.keyField() + ": value is empty";
+            reportException(state, offset, Reason.MALFORMED, event.getId(), detail);
             return;
         }
 
@@ -90,6 +86,7 @@ final class RecordClassifier {
             } else {
                 onTimeCount++;
             }
+            event.setWatermark(watermark);
             event.setValue(record.getArray(), record.getValueOffset(), length);
             sink.onEvent(event, effectiveTime, late, state.partition, offset);
         }

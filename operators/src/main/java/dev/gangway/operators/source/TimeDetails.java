@@ -1,6 +1,7 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.job.JobSpec;
+import java.time.Duration;
 
 /** The details of future and expired rows. They omit the event time, since a wrong field may hold a card id. */
 final class TimeDetails {
@@ -10,7 +11,9 @@ final class TimeDetails {
 
     TimeDetails(JobSpec job) {
         field = job.source().eventTimeField();
-        expiryName = job.deduplicate() == null ? "the largest window size" : "deduplicate.retention";
+        expiryName = job.deduplicate() == null
+                ? Duration.ofMillis(JobSpec.MAX_DURATION_MS).toDays() + " days"
+                : "deduplicate.retention";
         expiredAdvice = job.source().mode() == JobSpec.Mode.LIVE
                 ? "for historical data, use source.mode: backfill"
                 : "for unordered data, raise source.max_out_of_orderness";

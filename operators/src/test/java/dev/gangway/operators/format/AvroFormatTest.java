@@ -133,9 +133,18 @@ class AvroFormatTest {
     }
 
     @Test
-    void readsTheIdAfterANullKey() {
-        EventDecoder decoder = createDecoder(createSchema("'null'", "['null', 'long']", "'long'"));
-        assertThatThrownBy(() -> decodeHex(decoder, "00 54 02")).hasMessage("field card: value is null");
+    void nullOrOversizedWindowKeyIsMissing() {
+        EventDecoder decoder = createDecoder(createSchema("'null'", "['null', 'bytes']", "['null', 'long']"));
+        assertThat(decodeHex(decoder, "00 54 0202").getWindowKey(0).isMissing()).isTrue();
+        assertThat(decodeHex(decoder, "02 8004" + "00".repeat(256) + "54 0202")
+                        .getWindowKey(0)
+                        .isMissing())
+                .isFalse();
+        assertThat(decodeHex(decoder, "02 8204" + "00".repeat(257) + "54 0202")
+                        .getWindowKey(0)
+                        .isMissing())
+                .isTrue();
+        assertThatThrownBy(() -> decodeHex(decoder, "00 54 00")).hasMessage("field time: value is null");
         assertThat(decoder.getReadableId().getLong()).isEqualTo(42);
     }
 }

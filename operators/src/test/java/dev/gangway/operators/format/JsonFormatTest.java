@@ -52,9 +52,8 @@ class JsonFormatTest {
                         .isEqualTo(expected.path("id").asText(null));
                 acceptedCount++;
             } catch (MalformedDataException e) {
-                boolean valid = expected.path("id").isTextual()
-                        && expected.path("card").isIntegralNumber()
-                        && expected.path("time").isNumber();
+                boolean valid =
+                        expected.path("id").isTextual() && expected.path("time").isNumber();
                 assertThat(valid).as(e.getDetail()).isFalse();
             }
         }
@@ -79,9 +78,10 @@ class JsonFormatTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"null", "true", "4.2", "[42]", "{}", "\"\\ud800\""})
-    void refusesOtherKeys(String card) {
-        assertThatThrownBy(() -> decodeEvent(card, "0")).hasMessageStartingWith("field card: ");
-        assertThat(decoder.getReadableId().getLong()).isEqualTo(1);
+    void otherValueIsAMissingWindowKeyAndAMalformedId(String json) {
+        assertThat(decodeEvent(json, "0").getWindowKey(0).isMissing()).isTrue();
+        byte[] value = ("{\"id\": " + json + ", \"card\": 1, \"time\": 0}").getBytes(UTF_8);
+        assertThatThrownBy(() -> decoder.decodeValue(value, 0, value.length)).hasMessageStartingWith("field id: ");
     }
 
     @ParameterizedTest

@@ -35,7 +35,7 @@ final class Pipeline implements RecordRouter {
     private final long historyStart;
     private final DecodedEvent decoded;
     private final ExceptionKeyGroup[] exceptionGroups;
-    private EventRouter eventRouter;
+    EventRouter eventRouter;
     private long watermark = Watermarks.MIN;
     private long committedWatermark = Watermarks.MIN;
 

@@ -115,7 +115,7 @@ final class WindowStage {
             var value = row.parseValue();
             fields.add(value.get("window_end").asLong());
             window.countFields().forEach(field -> fields.add(value.get(field).asLong()));
-            assertThat(value.get("key").asText()).isEqualTo(row.key());
+            assertThat(value.get(window.keyField()).asText()).isEqualTo(row.key());
             rowsByKey.computeIfAbsent(row.key(), unused -> new ArrayList<>()).add(fields);
         }
         return rowsByKey;

@@ -11,14 +11,14 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 
 /** Builds batches with kafka-clients and stamps them as the log does. */
-final class InputBatches {
+public final class InputBatches {
     private InputBatches() {}
 
     static byte[] encodeEvent(long id, long eventTimeMs) {
         return ("{\"id\":" + id + ",\"card\":7,\"time\":" + eventTimeMs + "}").getBytes(UTF_8);
     }
 
-    static ByteBuf createBatch(long baseOffset, long appendTimeMs, List<byte[]> values) {
+    public static ByteBuf createBatch(long baseOffset, long appendTimeMs, List<byte[]> values) {
         return createBatch(baseOffset, appendTimeMs, 1, Compression.NONE, values);
     }
 

@@ -73,9 +73,9 @@ class SourceOperatorTest {
     }
 
     @Test
-    void expiresByLargestWindowWithoutDeduplication() {
+    void expiryWithoutDeduplicationIgnoresTheWindowSizes() {
         source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.LIVE, false), sink);
-        readEvents(WATERMARK - SourceJobs.WINDOW_SIZE_MS, WATERMARK - SourceJobs.WINDOW_SIZE_MS - 1);
+        readEvents(WATERMARK - JobSpec.MAX_DURATION_MS, WATERMARK - JobSpec.MAX_DURATION_MS - 1);
 
         assertThat(sink.getClasses()).containsExactly("late", "expired");
         assertThat(sink.results.get(1).id()).isNull();

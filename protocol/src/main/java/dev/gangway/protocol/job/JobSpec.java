@@ -25,6 +25,7 @@ public record JobSpec(
     public static final int MAX_STAGE_ID = 254;
     public static final int MAX_KEY_GROUPS = 4096;
     public static final int MAX_KEY_BYTES = 256;
+    public static final long MAX_DURATION_MS = 3650 * 86_400_000L;
 
     /** The number of key groups of a job whose file names none. */
     public static int computeDefaultMaxParallelism(int parallelism) {

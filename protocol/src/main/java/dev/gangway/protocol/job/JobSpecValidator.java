@@ -16,7 +16,7 @@ public final class JobSpecValidator {
     private static final int MAX_SIZE_COUNT = 16;
     private static final int MAX_FIELD_NAME_LENGTH = 256;
 
-    private static final long MAX_DURATION_DAYS = 3650;
+    private static final long MAX_DURATION_DAYS = JobSpec.MAX_DURATION_MS / 86_400_000;
     private static final Pattern JOB_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
     private static final Pattern TOPIC_NAME = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}");
     private static final Pattern COUNT_FIELD = Pattern.compile("count_[0-9a-z]{1,16}");
@@ -182,7 +182,7 @@ public final class JobSpecValidator {
 
     private static void checkDuration(String path, long durationMs, long minMs) {
         checkRule(
-                durationMs >= minMs && durationMs <= MAX_DURATION_DAYS * 86_400_000,
+                durationMs >= minMs && durationMs <= JobSpec.MAX_DURATION_MS,
                 path,
                 "expected " + minMs + "ms to " + MAX_DURATION_DAYS + "d; found " + durationMs + "ms");
     }

@@ -1,0 +1,20 @@
+package dev.gangway.operators.format;
+
+/** Why a field gives no key. {@link Key#setMissing} stores the ordinal, but only in shuffle records. */
+public enum MissingKeyCause {
+    ABSENT("missing"),
+    NULL("value is null"),
+    WRONG_TYPE("expected an integer or a string"),
+    UNPAIRED_SURROGATE("string has an unpaired surrogate"),
+    TOO_LONG("key has more than " + Key.MAX_CONTENT_BYTES + " bytes");
+
+    private final String detail;
+
+    MissingKeyCause(String detail) {
+        this.detail = detail;
+    }
+
+    public String getDetail() {
+        return detail;
+    }
+}
