@@ -75,7 +75,8 @@ public final class TopologyPublisher {
             commits.add(job.toCommit());
             pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
         }
-        Session.broadcastMessage(recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins));
+        Session.broadcastMessage(
+                recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins, List.of()));
     }
 
     /**

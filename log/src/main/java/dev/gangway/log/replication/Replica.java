@@ -4,6 +4,8 @@ import dev.gangway.log.partition.ShardLoader;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.runtime.Connection;
@@ -280,7 +282,16 @@ public final class Replica implements ShardLog.Listener {
                 servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
                 servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
                 getSizeBytes(),
+                new RecoveryReport(findCommittedPosition(), RecoveryReport.Wait.NONE, 0),
                 describeProblem(diskStalledMs));
+    }
+
+    private LogPosition findCommittedPosition() {
+        if (store == null) {
+            return LogPosition.NONE;
+        }
+        long position = store.getCommitPosition();
+        return new LogPosition(store.getState().getTerms().findTermAt(position - 1), position);
     }
 
     private @Nullable String describeProblem(long diskStalledMs) {

@@ -48,9 +48,15 @@ public record TermHistory(long[] terms, long[] startPositions) {
      * Whether the log's entry at {@code position} has {@code term}. Before the oldest known term, any older one fits.
      */
     public boolean hasTermAt(long position, long term) {
+        long knownTerm = findTermAt(position);
+        return knownTerm != 0 ? knownTerm == term : terms.length > 0 && term < terms[0];
+    }
+
+    /** The term of the entry that contains {@code position}; 0 before the oldest known term. */
+    public long findTermAt(long position) {
         int index = Arrays.binarySearch(startPositions, position);
         int floorIndex = index >= 0 ? index : -index - 2;
-        return floorIndex >= 0 ? terms[floorIndex] == term : terms.length > 0 && term < terms[0];
+        return floorIndex >= 0 ? terms[floorIndex] : 0;
     }
 
     /** The position up to which this log, which ends at {@code end}, equals the other log; 0 if they share no term. */

@@ -110,6 +110,7 @@ final class ScratchCluster {
         broadcastMessage(new CoordinatorMessage.LogAssignment(
                 new LogTopology("warm-up", 1, NODES, TOPICS, shards),
                 List.of(new JobCommit(JOB_ID, ATTEMPT, 0, 0)),
+                List.of(),
                 List.of()));
     }
 

@@ -19,6 +19,7 @@ public record ShardReport(
         long fencedAttempt,
         long visibleEpoch,
         long sizeBytes,
+        RecoveryReport recovery,
         @Nullable String detail) {
     public enum State {
         /** May have lost data; does not vote or serve. */

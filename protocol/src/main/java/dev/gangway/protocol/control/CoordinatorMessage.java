@@ -3,6 +3,7 @@ package dev.gangway.protocol.control;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.JobCommit;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.runtime.Address;
@@ -46,7 +47,8 @@ public sealed interface CoordinatorMessage {
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.
      * It reflects every commit that the coordinator has applied. A shard that it does not list is deleted.
      */
-    record LogAssignment(LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins)
+    record LogAssignment(
+            LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins, List<RecordedPosition> positions)
             implements CoordinatorMessage {}
 
     /** To log nodes, after each commit. */
