@@ -53,7 +53,7 @@ public final class ClientOptions {
     /** Returns the common properties, then {@code roleProperties}, then the user's; later entries win. */
     public Map<String, Object> createProperties(Map<String, Object> roleProperties) {
         Map<String, Object> properties = new HashMap<>();
-        properties.put("bootstrap.servers", bootstrapServers);
+
         properties.put("request.timeout.ms", Math.toIntExact(requestTimeoutMs));
         properties.put("socket.connection.setup.timeout.ms", requestTimeoutMs);
         properties.put("socket.connection.setup.timeout.max.ms", requestTimeoutMs);
@@ -66,6 +66,14 @@ public final class ClientOptions {
         properties.put("enable.metrics.push", false);
         properties.put("metric.reporters", "");
         properties.putAll(roleProperties);
+        properties.putAll(createDefaultProperties());
+        return properties;
+    }
+
+    /** Returns only the address and the user's properties, which leaves the rest at the client's defaults. */
+    public Map<String, Object> createDefaultProperties() {
+        Map<String, Object> properties = new HashMap<>();
+        properties.put("bootstrap.servers", bootstrapServers);
         fileProperties.forEach((name, value) -> properties.put(name.toString(), value));
         properties.putAll(overrides);
         return properties;

@@ -50,7 +50,7 @@ final class EventEncoder {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
-    private static String formatId(Event event) {
+    static String formatId(Event event) {
         return new UUID(event.idHigh(), event.idLow()).toString();
     }
 

@@ -22,7 +22,8 @@ final class EventGenerator {
         MERCHANT,
         AMOUNT,
         DISORDER,
-        IS_HOT_PARTITION
+        IS_HOT_PARTITION,
+        SEND_TIME
     }
 
     private static final int DRAW_COUNT = Draw.values().length;
@@ -35,27 +36,45 @@ final class EventGenerator {
     private final ZipfDistribution merchants;
     private final long streamStart;
     private final long startTimeMs;
+    private final long durationMs;
 
     EventGenerator(LoadOptions options, long seed, long startTimeMs) {
+        this(options, Schedule.fromOptions(options), options.durationMs, seed, startTimeMs);
+    }
+
+    EventGenerator(LoadOptions options, Schedule schedule, long durationMs, long seed, long startTimeMs) {
         this.options = options;
         this.startTimeMs = startTimeMs;
-        schedule = Schedule.fromOptions(options);
+        this.schedule = schedule;
+        this.durationMs = durationMs;
         cards = new ZipfDistribution(options.cardCount, options.cardSkew);
         merchants = new ZipfDistribution(options.merchantCount, options.merchantSkew);
         streamStart = mixBits(seed);
     }
 
     long countEvents() {
-        return schedule.countEventsBefore(options.durationMs);
+        return schedule.countEventsBefore(durationMs);
     }
 
     long computeSendTimeMs(long sequence) {
-        return startTimeMs + schedule.computeSendTimeMs(sequence);
+        return startTimeMs + computeElapsedMs(sequence);
+    }
+
+    boolean isCopy(long sequence) {
+        return isDuplicate(sequence) && findOriginal(sequence) != sequence;
+    }
+
+    /** A fleet producer sends each event at a random time before the next one's interval. */
+    private long computeElapsedMs(long sequence) {
+        long elapsedMs = schedule.computeSendTimeMs(sequence);
+        return options.isFleet
+                ? elapsedMs + drawBelow(sequence, Draw.SEND_TIME, schedule.computeSendTimeMs(sequence + 1) - elapsedMs)
+                : elapsedMs;
     }
 
     Event createEvent(long sequence) {
         long original = isDuplicate(sequence) ? findOriginal(sequence) : sequence;
-        long elapsedMs = schedule.computeSendTimeMs(original);
+        long elapsedMs = computeElapsedMs(original);
         long idSequence = isChosen(original, Draw.IS_HOT_ID, options.hotEventIdShare) ? HOT_ID_SEQUENCE : original;
         long cardId = isChosen(original, Draw.IS_HOT_CARD, options.hotCardShare)
                 ? 0

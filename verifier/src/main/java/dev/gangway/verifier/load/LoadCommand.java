@@ -3,6 +3,7 @@ package dev.gangway.verifier.load;
 import dev.gangway.verifier.format.JsonFiles;
 import dev.gangway.verifier.job.Durations;
 import dev.gangway.verifier.kafka.ClientOptions;
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.Parallel;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,9 @@ public final class LoadCommand implements Callable<Integer> {
     /** Two rounds, because new producers take branches that invalidate code compiled in the first round. */
     private static final int WARM_UP_ROUNDS = 2;
 
+    private static final int STANDARD_PRODUCER_COUNT = 4;
+    private static final int FLEET_PRODUCER_COUNT = 200;
+
     @Spec
     private CommandSpec command;
 
@@ -48,8 +53,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--topic", defaultValue = "authorizations")
     private String topic;
 
-    @Option(names = "--producers", defaultValue = "4", description = "Producers in this process.")
-    private int producerCount;
+    @Option(names = "--producers", description = "Producers in this process. Default: 4, or 200 with --fleet.")
+    private @Nullable Integer requestedProducerCount;
 
     @Option(names = "--compression", defaultValue = "none", description = "none, gzip, snappy, lz4 or zstd.")
     private String compression;
@@ -77,7 +82,11 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--stop-file", description = "Ends the load early once this file exists.")
     private @Nullable Path stopFile;
 
-    @Option(names = "--report", description = "Writes the JSON report for 'verify --load-report' at the end.")
+    @Option(
+            names = "--report",
+            description =
+                    "Writes the JSON report for 'verify --load-report' at the end, and the send record to this path"
+                            + " with the suffix .sends.csv.")
     private @Nullable Path reportFile;
 
     @Override
@@ -108,14 +117,24 @@ public final class LoadCommand implements Callable<Integer> {
 
     private void validateOptions() {
         options.validateOptions();
-        LoadOptions.requireRange("--producers", producerCount, 1, 1024);
+        LoadOptions.requireRange("--producers", getProducerCount(), 1, 1024);
         LoadOptions.requireRange("--process-index", processIndex, 0, processCount - 1);
         if (processCount > 1 && startTimeMs == null) {
             throw new IllegalArgumentException("--processes=" + processCount + " requires --start-time");
         }
     }
 
+    private int getProducerCount() {
+        return Objects.requireNonNullElse(
+                requestedProducerCount, options.isFleet ? FLEET_PRODUCER_COUNT : STANDARD_PRODUCER_COUNT);
+    }
+
     private Map<String, Object> createProperties() {
+        if (options.isFleet) {
+            Map<String, Object> properties = client.createDefaultProperties();
+            properties.putIfAbsent("compression.type", compression);
+            return properties;
+        }
         return client.createProperties(Map.of(
                 "acks",
                 "all",
@@ -138,11 +157,17 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private LoadReport runProducers(Map<String, Object> properties, boolean isWarmUp, BooleanSupplier isStopped) {
+    private LoadReport runProducers(Map<String, Object> properties, boolean isWarmUp, BooleanSupplier isStopped)
+            throws IOException {
+        boolean runsFleet = options.isFleet && !isWarmUp;
+        int producerCount = options.isFleet && isWarmUp ? STANDARD_PRODUCER_COUNT : getProducerCount();
+        Path sendRecordFile = isWarmUp || reportFile == null ? null : SendRecord.resolveFile(reportFile);
         List<LoadProducer> producers = new ArrayList<>();
-        try (Parallel parallel = new Parallel(producerCount)) {
+        try (SendRecordWriter sendRecord = new SendRecordWriter(sendRecordFile, producerCount);
+                Parallel parallel = new Parallel(producerCount)) {
             for (int index = 0; index < producerCount; index++) {
-                producers.add(new LoadProducer(properties, topic, options));
+                producers.add(
+                        new LoadProducer(properties, topic, options, processIndex * producerCount + index, sendRecord));
             }
             parallel.runEach(producers, LoadProducer::fetchMetadata);
             long nowMs = System.currentTimeMillis();
@@ -152,15 +177,14 @@ public final class LoadCommand implements Callable<Integer> {
                 getOutput().println("load starts at start_time_ms=" + startMs + " with seed=" + loadSeed);
             }
             EventGenerator generator = new EventGenerator(options, loadSeed, startMs);
+            int totalCount = processCount * producerCount;
+            boolean hasRate = command.commandLine().getParseResult().hasMatchedOption("--rate");
+            Fleet fleet = new Fleet(options, totalCount, loadSeed, hasRate);
             List<SendStatistics> statistics = parallel.mapIndexes(
                     producerCount,
-                    index -> producers
-                            .get(index)
-                            .sendEvents(
-                                    generator,
-                                    processIndex * producerCount + index,
-                                    processCount * producerCount,
-                                    isStopped));
+                    index -> runsFleet
+                            ? producers.get(index).sendFleetLoad(fleet, loadSeed, startMs, isStopped)
+                            : producers.get(index).sendStandardLoad(generator, totalCount, isStopped));
             return SendStatistics.createReport(statistics, loadSeed, startMs);
         } finally {
             producers.forEach(LoadProducer::close);

@@ -89,6 +89,32 @@ final class LoadOptions {
     @Option(names = "--sticky", description = "Leaves the partition to the producer's sticky partitioner.")
     boolean isSticky;
 
+    @Option(names = "--keyed", description = "The record key is the card id, which the producer's partitioner hashes.")
+    boolean isKeyed;
+
+    @Option(
+            names = "--fleet",
+            description = "200 producers with default settings and 5 to 500 events/s each, or --rate in total."
+                    + " A tenth are idle, and a tenth stop and restart.")
+    boolean isFleet;
+
+    @Option(
+            names = "--idle-time",
+            converter = Durations.class,
+            defaultValue = "20s",
+            paramLabel = "DURATION",
+            description = "Mean time between the one-second bursts of an idle fleet producer.")
+    long idleTimeMs;
+
+    @Option(
+            names = "--late-after",
+            converter = Durations.class,
+            defaultValue = "50ms",
+            paramLabel = "DURATION",
+            description =
+                    "The send record lists the records with a longer delay. At most the job's max_out_of_orderness.")
+    long lateAfterMs;
+
     void validateOptions() {
         requireRange("--rate", (double) rate, 1, 1e9);
         requireRange("--cards", (double) cardCount, 1, 1e15);

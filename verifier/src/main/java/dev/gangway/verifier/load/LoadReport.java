@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one load process sent.
  *
+ * @param handedOverLateCount events that the load passed on over {@code --late-after} after their event time, not
+ *     counting the time for which the producer blocked it
  * @param scheduleLagP99Ms how long after its scheduled time a record was passed to the producer
  * @param acknowledgementP99Ms from the scheduled time to the acknowledgement
  */
@@ -22,6 +24,7 @@ public record LoadReport(
         long acknowledgedCount,
         long failedCount,
         @Nullable String firstFailure,
+        long handedOverLateCount,
         long scheduleLagP99Ms,
         long scheduleLagMaxMs,
         long acknowledgementP50Ms,
@@ -40,13 +43,14 @@ public record LoadReport(
 
     String formatText() {
         return String.format(
-                "sent %,d records in %.1f s: %,d acknowledged, %,d failed%s%n"
+                "sent %,d records in %.1f s: %,d acknowledged, %,d failed%s; %,d handed over late%n"
                         + "schedule lag: P99 %d ms, max %d ms; acknowledgement: P50 %d ms, P99 %d ms, max %d ms",
                 sentCount,
                 (endTimeMs - startTimeMs) / 1000.0,
                 acknowledgedCount,
                 failedCount,
                 firstFailure == null ? "" : " (first: " + firstFailure + ")",
+                handedOverLateCount,
                 scheduleLagP99Ms,
                 scheduleLagMaxMs,
                 acknowledgementP50Ms,

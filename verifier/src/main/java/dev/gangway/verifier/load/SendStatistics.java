@@ -17,14 +17,16 @@ final class SendStatistics {
     private final Histogram acknowledgementMs = new Histogram(SIGNIFICANT_DIGITS);
     private final LogDigest acknowledged = new LogDigest();
     private long failedCount;
+    private long handedOverLateCount;
     private @Nullable String firstFailure;
 
-    void recordSend(long lagMs) {
+    void recordSend(long lagMs, boolean isHandedOverLate) {
+        handedOverLateCount += isHandedOverLate ? 1 : 0;
         scheduleLagMs.recordValue(lagMs);
     }
 
-    void recordAcknowledgement(RecordMetadata metadata, long valueHash, long sendTimeMs) {
-        acknowledgementMs.recordValue(Math.max(System.currentTimeMillis() - sendTimeMs, 0));
+    void recordAcknowledgement(RecordMetadata metadata, long valueHash, long delayMs) {
+        acknowledgementMs.recordValue(Math.max(delayMs, 0));
         if (metadata.hasOffset()) {
             acknowledged.addRecord(metadata.partition(), metadata.offset(), valueHash);
         }
@@ -43,6 +45,7 @@ final class SendStatistics {
             total.acknowledgementMs.add(producer.acknowledgementMs);
             total.acknowledged.addBlocks(producer.acknowledged.listBlocks());
             total.failedCount += producer.failedCount;
+            total.handedOverLateCount += producer.handedOverLateCount;
             total.firstFailure = total.firstFailure == null ? producer.firstFailure : total.firstFailure;
         }
         return new LoadReport(
@@ -54,6 +57,7 @@ final class SendStatistics {
                 total.acknowledgementMs.getTotalCount(),
                 total.failedCount,
                 total.firstFailure,
+                total.handedOverLateCount,
                 total.scheduleLagMs.getValueAtPercentile(99),
                 total.scheduleLagMs.getMaxValue(),
                 total.acknowledgementMs.getValueAtPercentile(50),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.gangway.verifier.VerifierMain;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.load.EventGenerator.Event;
 import dev.gangway.verifier.recount.LogDigest;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,63 @@ class LoadTest {
                         .mapToLong(LogDigest.Block::recordCount)
                         .sum())
                 .isEqualTo(3000);
+    }
+
+    @Test
+    void fleetHasSpecifiedRatesAndIdleAndRestartingProducers() {
+        Fleet fleet = new Fleet(parseOptions("--fleet --duration 100s"), 200, 1, false);
+        List<List<Fleet.Period>> plans =
+                IntStream.range(0, 200).mapToObj(fleet::planPeriods).toList();
+
+        assertThat(plans.stream().flatMap(List::stream).map(Fleet.Period::eventsPerSecond))
+                .allMatch(rate -> rate >= 5 && rate <= 500);
+        assertThat(plans)
+                .filteredOn(periods -> periods.get(0).durationMs() == 1000)
+                .hasSize(20);
+        assertThat(plans)
+                .filteredOn(periods -> periods.size() > 1 && periods.get(0).closesClient())
+                .hasSize(20);
+    }
+
+    @Test
+    void fleetScalesToTotalRate() {
+        Fleet fleet = new Fleet(parseOptions("--fleet --rate 1000"), 200, 1, true);
+
+        assertThat(IntStream.range(0, 200)
+                        .mapToObj(producer -> fleet.planPeriods(producer).get(0))
+                        .filter(period -> period.durationMs() > 1000)
+                        .mapToDouble(Fleet.Period::eventsPerSecond)
+                        .sum())
+                .isCloseTo(1000, within(0.01));
+    }
+
+    @Test
+    void fleetListsRecordsThatItHandedOverLate(@TempDir Path directory) throws IOException {
+        Path reportFile = directory.resolve("load.json");
+        try (DiscardingBroker broker = new DiscardingBroker("authorizations")) {
+            int exitCode = VerifierMain.createCommandLine()
+                    .setOut(new PrintWriter(new StringWriter()))
+                    .execute(
+                            "load",
+                            "--bootstrap-servers=" + broker.getAddress(),
+                            "--fleet",
+                            "--keyed",
+                            "--producers=3",
+                            "--duration=300ms",
+                            "--warm-up=0s",
+                            "--disorder=1s",
+                            "--seed=1",
+                            "--report=" + reportFile);
+            assertThat(exitCode).isZero();
+        }
+
+        SendRecord sendRecord = SendRecord.readFiles(List.of(SendRecord.resolveFile(reportFile)));
+        assertThat(sendRecord.producerCount()).isEqualTo(3);
+        assertThat(LoadReport.readFile(reportFile).handedOverLateCount())
+                .isPositive()
+                .isLessThanOrEqualTo(sendRecord.sends().stream()
+                        .filter(send -> send.readyTimeMs() - send.eventTimeMs() > 50)
+                        .count());
     }
 
     @Test

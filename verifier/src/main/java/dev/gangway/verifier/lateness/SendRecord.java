@@ -1,0 +1,67 @@
+package dev.gangway.verifier.lateness;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The records of a load that were appended long enough after their event time to be late.
+ *
+ * <p>The file has comma-separated lines in any order: {@code producers,COUNT}; {@code pause,START_MS,END_MS} for each
+ * pause of the load's process; and the word "send" with the components of {@link Send}.
+ */
+public record SendRecord(int producerCount, List<Send> sends) {
+    /** The time from the application to an idle, healthy log, with the stock clients' linger.ms=5. */
+    public static final long TRANSIT_MS = 10;
+
+    /** Returns the default path of the send record that belongs to {@code reportFile}. */
+    public static Path resolveFile(Path reportFile) {
+        return reportFile.resolveSibling(reportFile.getFileName() + ".sends.csv");
+    }
+
+    /** Merges the send records of several load processes. */
+    public static SendRecord readFiles(List<Path> files) throws IOException {
+        List<Send> sends = new ArrayList<>();
+        int producerCount = 0;
+        for (Path file : files) {
+            SendRecord part = readFile(file);
+            producerCount += part.producerCount;
+            sends.addAll(part.sends);
+        }
+        return new SendRecord(producerCount, sends);
+    }
+
+    private static SendRecord readFile(Path file) throws IOException {
+        List<Send> sends = new ArrayList<>();
+        TreeMap<Long, Long> pauseEndsByStart = new TreeMap<>();
+        int producerCount = 0;
+        try (BufferedReader reader = Files.newBufferedReader(file)) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                String[] fields = line.split(",", -1);
+                try {
+                    switch (fields[0]) {
+                        case "producers" -> producerCount = Integer.parseInt(fields[1]);
+                        case "pause" -> pauseEndsByStart.put(Long.parseLong(fields[1]), Long.parseLong(fields[2]));
+                        case "send" -> sends.add(Send.parseFields(fields));
+                        default -> throw new IllegalArgumentException("unknown line type " + fields[0]);
+                    }
+                } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+                    throw new IOException("send record " + file + " has the invalid line '" + line + "'", e);
+                }
+            }
+        }
+        sends.replaceAll(send -> applyPause(send, pauseEndsByStart));
+        return new SendRecord(producerCount, sends);
+    }
+
+    /** A pause of the process also stops the client, so a record that has not left it is ready at the pause's end. */
+    private static Send applyPause(Send send, TreeMap<Long, Long> pauseEndsByStart) {
+        Map.Entry<Long, Long> pause = pauseEndsByStart.floorEntry(send.readyTimeMs() + TRANSIT_MS);
+        return pause != null && pause.getValue() > send.readyTimeMs() ? send.withReadyTime(pause.getValue()) : send;
+    }
+}
