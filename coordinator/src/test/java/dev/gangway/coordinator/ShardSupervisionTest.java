@@ -118,7 +118,11 @@ class ShardSupervisionTest {
         failed.diskFailed = true;
         waitUntilLeadersLeave(cluster, "log-0", 0.5);
         assertThat(cluster.getClusterStatus().underReplicatedShardCount()).isPositive();
-        cluster.waitUntil(() -> cluster.getClusterStatus().underReplicatedShardCount() == 0, 8);
+        cluster.waitUntil(
+                () -> cluster.getClusterStatus().underReplicatedShardCount() == 0
+                        && failed.getAssignment().topology().shards().stream()
+                                .noneMatch(shard -> shard.hasCopy("log-0")),
+                8);
         assertThat(failed.getAssignment().topology().shards()).allSatisfy(shard -> {
             assertThat(shard.replicas()).containsExactlyInAnyOrder("log-1", "log-2", "log-3");
             assertThat(shard.foundingIncarnations()).doesNotContain(failed.getIncarnation());

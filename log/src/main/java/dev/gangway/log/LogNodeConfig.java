@@ -2,11 +2,13 @@ package dev.gangway.log;
 
 import dev.gangway.runtime.Address;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one log node.
  *
  * @param host names the machine, so that the coordinator can put a shard's replicas on different ones
+ * @param zone names the hosts that may fail together, for the same purpose
  * @param address for workers and other log nodes
  * @param kafkaAddress advertised to Kafka clients
  * @param segmentBytes the largest size at which a shard starts a new segment
@@ -17,6 +19,7 @@ import java.util.List;
 public record LogNodeConfig(
         String nodeId,
         String host,
+        @Nullable String zone,
         Address address,
         Address kafkaAddress,
         List<Address> coordinators,
@@ -48,6 +51,7 @@ public record LogNodeConfig(
         this(
                 nodeId,
                 host,
+                null,
                 address,
                 kafkaAddress,
                 coordinators,
@@ -56,16 +60,23 @@ public record LogNodeConfig(
                 DEFAULT_CACHE_BYTES);
     }
 
+    public LogNodeConfig withZone(@Nullable String newZone) {
+        return new LogNodeConfig(
+                nodeId, host, newZone, address, kafkaAddress, coordinators, segmentBytes, diskLimitBytes, cacheBytes);
+    }
+
     public LogNodeConfig withSegmentBytes(long bytes) {
-        return new LogNodeConfig(nodeId, host, address, kafkaAddress, coordinators, bytes, diskLimitBytes, cacheBytes);
+        return new LogNodeConfig(
+                nodeId, host, zone, address, kafkaAddress, coordinators, bytes, diskLimitBytes, cacheBytes);
     }
 
     public LogNodeConfig withDiskLimitBytes(long bytes) {
-        return new LogNodeConfig(nodeId, host, address, kafkaAddress, coordinators, segmentBytes, bytes, cacheBytes);
+        return new LogNodeConfig(
+                nodeId, host, zone, address, kafkaAddress, coordinators, segmentBytes, bytes, cacheBytes);
     }
 
     public LogNodeConfig withCacheBytes(long bytes) {
         return new LogNodeConfig(
-                nodeId, host, address, kafkaAddress, coordinators, segmentBytes, diskLimitBytes, bytes);
+                nodeId, host, zone, address, kafkaAddress, coordinators, segmentBytes, diskLimitBytes, bytes);
     }
 }

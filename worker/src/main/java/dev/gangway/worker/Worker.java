@@ -90,6 +90,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 config.nodeId(),
                 incarnation,
                 config.host(),
+                config.zone(),
                 config.slotCount(),
                 config.loopAddresses(),
                 config.memoryLimitBytes(),

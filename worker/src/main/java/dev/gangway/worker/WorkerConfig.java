@@ -3,10 +3,12 @@ package dev.gangway.worker;
 import dev.gangway.runtime.Address;
 import dev.gangway.worker.task.Experiments;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one worker process.
  *
+ * @param zone names the hosts that may fail together, so that standby copies go to others
  * @param loopAddresses the shuffle address of each data loop
  * @param memoryLimitBytes for the state of all jobs, divided equally among the data loops
  * @param standbyCopies false, from the system property {@code gangway.standbyCopies}, saves the CPU and memory of
@@ -15,6 +17,7 @@ import java.util.List;
 public record WorkerConfig(
         String nodeId,
         String host,
+        @Nullable String zone,
         int slotCount,
         List<Address> loopAddresses,
         List<Address> coordinators,
@@ -24,6 +27,7 @@ public record WorkerConfig(
     public WorkerConfig(
             String nodeId,
             String host,
+            @Nullable String zone,
             int slotCount,
             List<Address> loopAddresses,
             List<Address> coordinators,
@@ -31,6 +35,7 @@ public record WorkerConfig(
         this(
                 nodeId,
                 host,
+                zone,
                 slotCount,
                 loopAddresses,
                 coordinators,

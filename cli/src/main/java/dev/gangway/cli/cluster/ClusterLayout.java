@@ -87,6 +87,7 @@ public record ClusterLayout(ClusterSettings settings) {
                         id,
                         role,
                         addresses.get(index),
+                        null,
                         "../data/" + id,
                         coordinators,
                         role == NodeRole.WORKER ? settings.slotsPerWorker() : null,

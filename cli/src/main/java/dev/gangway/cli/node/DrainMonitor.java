@@ -6,6 +6,7 @@ import dev.gangway.cli.command.Polling;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.NodeStatus;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,19 @@ final class DrainMonitor {
     NodeStatus waitUntilSafeToStop(Duration timeout) {
         if (!Polling.waitUntil(this::checkSafeToStop, timeout)) {
             throw CommandException.createFailure(status.id() + " is not safe to stop after " + timeout.toSeconds()
-                    + " s: " + status.detail() + "; the drain continues until `node undrain`");
+                    + " s: " + explainTimeout(status));
         }
         return status;
+    }
+
+    static String explainTimeout(NodeStatus status) {
+        if (status.role() == NodeStatus.NodeRole.COORDINATOR) {
+            return Objects.requireNonNullElse(
+                    status.detail(), "it is still the active coordinator; repeat `node drain`");
+        } else if (status.state() != NodeStatus.State.DRAINED && status.state() != NodeStatus.State.REMOVED) {
+            return "`node undrain` has returned it to service";
+        }
+        return status.detail() + "; the drain continues until `node undrain`";
     }
 
     private boolean checkSafeToStop() {

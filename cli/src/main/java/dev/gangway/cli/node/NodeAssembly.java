@@ -100,6 +100,7 @@ public final class NodeAssembly {
                         addPortOffset(kafkaAddress, NodeConfig.LOG_INTERNAL_PORT_OFFSET),
                         kafkaAddress,
                         config.listControlAddresses())
+                .withZone(config.zone())
                 .withCacheBytes(Math.max(
                         LogNodeConfig.DEFAULT_CACHE_BYTES,
                         Math.min(Runtime.getRuntime().maxMemory() / 8, MAX_LOG_CACHE_BYTES)))
@@ -122,6 +123,7 @@ public final class NodeAssembly {
         var workerConfig = new WorkerConfig(
                 config.id(),
                 config.address().host(),
+                config.zone(),
                 requireNonNull(config.slots()),
                 loopAddresses,
                 config.listControlAddresses(),

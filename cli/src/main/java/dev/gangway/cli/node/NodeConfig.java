@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A node listens on consecutive ports from {@code address}. Coordinator: HTTP, control, Raft. Log node: Kafka,
  * internal. Worker: one for each data loop.
  *
+ * @param zone names the nodes that may fail together, such as those of one rack or availability zone
  * @param dataDir relative to the file; a worker needs none
  * @param coordinators the {@code address} of each coordinator by id, equal in the files of all nodes
  * @param slots of a worker
@@ -31,6 +32,7 @@ public record NodeConfig(
         String id,
         NodeRole role,
         Address address,
+        @Nullable String zone,
         @Nullable String dataDir,
         Map<String, Address> coordinators,
         @Nullable Integer slots,
@@ -85,6 +87,8 @@ public record NodeConfig(
         requireCondition(address != null, "address is missing");
         requireCondition(coordinators != null && !coordinators.isEmpty(), "coordinators is missing");
         requireCondition(ID_SYNTAX.matcher(id).matches(), "id=" + id + " must match " + ID_SYNTAX);
+        requireCondition(
+                zone == null || ID_SYNTAX.matcher(zone).matches(), "zone=" + zone + " must match " + ID_SYNTAX);
         coordinators.forEach(
                 (peerId, peer) -> requireCondition(peer != null, "coordinators." + peerId + " has no address"));
         requireCondition(role == NodeRole.WORKER || dataDir != null, "data_dir is missing");

@@ -17,6 +17,7 @@ import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.WorkerPool;
 import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.coordinator.shard.ShardWaits;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.ClusterStatus;
@@ -26,7 +27,6 @@ import dev.gangway.protocol.admin.NodeStatus.State;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.ShardInfo;
-import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
@@ -45,6 +45,7 @@ final class ClusterStatusReader {
     private final JobExecutor executor;
     private final CoordinatorGroup coordinators;
     private final ShardHealth health;
+    private final ShardWaits waits;
     private final WorkerPool pool;
 
     ClusterStatusReader(
@@ -54,6 +55,7 @@ final class ClusterStatusReader {
         this.executor = executor;
         this.coordinators = coordinators;
         health = new ShardHealth(membership);
+        waits = new ShardWaits(membership);
         pool = new WorkerPool(membership);
     }
 
@@ -108,19 +110,6 @@ final class ClusterStatusReader {
     }
 
     private ShardStatus describeShard(ShardInfo shard) {
-        long sizeBytes = 0;
-        List<String> details = new ArrayList<>();
-        for (String nodeId : shard.replicas()) {
-            ShardReport report = health.findReport(shard, nodeId);
-            if (report != null) {
-                sizeBytes = Math.max(sizeBytes, report.sizeBytes());
-                if (report.detail() != null) {
-                    details.add(nodeId + ": " + report.detail());
-                }
-            } else if (membership.findLiveLogNode(nodeId) == null) {
-                details.add(nodeId + (shard.abandonedReplicas().contains(nodeId) ? " is abandoned" : " is down"));
-            }
-        }
         return new ShardStatus(
                 shard.id(),
                 shard.kind(),
@@ -128,9 +117,9 @@ final class ClusterStatusReader {
                 shard.leaderEpoch(),
                 health.isAvailable(shard),
                 shard.replicas(),
-                health.listHealthyReplicas(shard),
-                sizeBytes,
-                details.isEmpty() ? null : String.join("; ", details));
+                health.listCaughtUpReplicas(shard),
+                health.getSizeBytes(shard),
+                waits.describeShard(shard));
     }
 
     private List<NodeStatus> describeNodes() {
@@ -208,10 +197,12 @@ final class ClusterStatusReader {
     private NodeStatus describeLogNode(LogNodeRecord node) {
         LogSession session = membership.findLiveLogNode(node.id());
         List<ShardInfo> shards = store.getCommitted().getShards().stream()
-                .filter(shard -> shard.replicas().contains(node.id()))
+                .filter(shard -> shard.hasCopy(node.id()))
                 .toList();
-        String unsafeReason = explainWhyUnsafeToStop(node, shards);
-        boolean recovering = shards.stream().anyMatch(shard -> !health.isHealthy(shard, node.id()));
+        String unsafeReason = waits.explainWhyUnsafeToStop(node, shards);
+        boolean recovering = shards.stream()
+                .anyMatch(shard -> shard.replicas().contains(node.id())
+                        && !health.listCaughtUpReplicas(shard).contains(node.id()));
         return new NodeStatus(
                 node.id(),
                 NodeRole.LOG,
@@ -232,23 +223,6 @@ final class ClusterStatusReader {
                 session == null ? 0 : session.getHeartbeat().freeDiskBytes(),
                 session == null ? 0 : session.getHeartbeat().totalDiskBytes(),
                 session == null ? 0 : session.getClockOffsetMs());
-    }
-
-    private @Nullable String explainWhyUnsafeToStop(LogNodeRecord node, List<ShardInfo> shards) {
-        for (ShardInfo shard : shards) {
-            if (!health.hasMajorityWithout(shard, node.id())) {
-                return "shard " + shard.id() + " has no healthy majority without it";
-            } else if (shard.leader().equals(node.id())) {
-                return "it leads shard " + shard.id();
-            } else if (node.mode() == NodeMode.REMOVED) {
-                return "its replica of shard " + shard.id() + " has not been replaced";
-            }
-        }
-        if (node.mode() == NodeMode.REMOVED
-                && !store.getCommitted().getShards().stream().allMatch(health::isFullyReplicated)) {
-            return "replicas are being rebuilt";
-        }
-        return null;
     }
 
     private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {

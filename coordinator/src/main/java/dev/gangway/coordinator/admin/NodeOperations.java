@@ -76,9 +76,9 @@ final class NodeOperations {
     private static void requireSpareNodes(Metadata metadata, String nodeId) {
         for (ShardInfo shard : metadata.getShards()) {
             boolean hasSpare = metadata.getLogNodes().stream()
-                    .anyMatch(node ->
-                            node.mode() != NodeMode.REMOVED && !shard.replicas().contains(node.id()));
-            if (shard.replicas().contains(nodeId) && !hasSpare) {
+                    .anyMatch(node -> node.mode() != NodeMode.REMOVED
+                            && !shard.targetReplicas().contains(node.id()));
+            if (shard.targetReplicas().contains(nodeId) && !hasSpare) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "no other log node can take the replica of shard " + shard.id()

@@ -31,7 +31,11 @@ final class NodeMessageValidator {
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {
-            return matchAll(heartbeat.shards(), report -> report.state() != null)
+            return matchAll(
+                            heartbeat.shards(),
+                            report -> report.state() != null
+                                    && report.progress() != null
+                                    && report.progress().inSyncReplicas() != null)
                     && hasNoNull(heartbeat.unreachablePeers());
         } else if (message instanceof NodeMessage.RegisterWorker worker) {
             return isName(worker.nodeId())

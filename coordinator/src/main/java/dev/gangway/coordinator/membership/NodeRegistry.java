@@ -56,6 +56,7 @@ public final class NodeRegistry {
             LogNodeRecord current = new LogNodeRecord(
                     new LogNodeInfo(nodeId, brokerId, node.address(), node.kafkaAddress(), true),
                     node.host(),
+                    node.zone(),
                     node.incarnation(),
                     previous == null ? NodeMode.ACTIVE : previous.mode());
             if (!current.equals(previous)) {
@@ -90,8 +91,7 @@ public final class NodeRegistry {
         for (LogNodeRecord node : metadata.getLogNodes()) {
             if (node.mode() == NodeMode.REMOVED
                     && !connectedIds.contains(node.id())
-                    && metadata.getShards().stream()
-                            .noneMatch(shard -> shard.replicas().contains(node.id()))) {
+                    && metadata.getShards().stream().noneMatch(shard -> shard.hasCopy(node.id()))) {
                 changes.add(new Change.DeleteNode(node.id()));
             }
         }

@@ -1,25 +1,29 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log node.
  *
+ * @param zone null if its node file sets none
  * @param incarnation of its most recent registration
  */
-public record LogNodeRecord(LogNodeInfo info, String host, long incarnation, NodeMode mode) {
+public record LogNodeRecord(
+        LogNodeInfo info, String host, @Nullable String zone, long incarnation, NodeMode mode) {
     public String id() {
         return info.id();
     }
 
     public LogNodeRecord withMode(NodeMode newMode) {
-        return new LogNodeRecord(info, host, incarnation, newMode);
+        return new LogNodeRecord(info, host, zone, incarnation, newMode);
     }
 
     public LogNodeRecord withAlive(boolean alive) {
         return new LogNodeRecord(
                 new LogNodeInfo(info.id(), info.brokerId(), info.address(), info.kafkaAddress(), alive),
                 host,
+                zone,
                 incarnation,
                 mode);
     }

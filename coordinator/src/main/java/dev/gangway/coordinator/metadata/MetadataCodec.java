@@ -16,8 +16,8 @@ import java.util.zip.CRC32C;
  * default in place of a missing one, such as an attempt number of 0, would be a wrong state.
  */
 final class MetadataCodec {
-    /** Version 2 added exclusions. */
-    private static final byte VERSION = 2;
+    /** {@link MetadataUpgrade} lists what each version added. */
+    private static final byte VERSION = 3;
 
     private static final byte OLDEST_VERSION = 1;
     private static final int HEADER_BYTES = 5;
@@ -58,11 +58,11 @@ final class MetadataCodec {
             throw new IllegalStateException("metadata record of " + bytes.length + " bytes has a wrong checksum");
         }
         try {
-            if (version == 1 && type == Snapshot.class) {
-                ObjectNode snapshot =
+            if (version < VERSION) {
+                ObjectNode record =
                         MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, ObjectNode.class);
-                snapshot.putArray("exclusions");
-                return MAPPER.treeToValue(snapshot, type);
+                MetadataUpgrade.addMissingFields(record, version, type);
+                return MAPPER.treeToValue(record, type);
             }
             return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
         } catch (IOException e) {

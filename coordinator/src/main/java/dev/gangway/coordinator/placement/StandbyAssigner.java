@@ -9,13 +9,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the standby member of each key group of one task group. It is on another host than the owner if the group has
- * one, and else on another worker. The standbys of one worker, and of one host, scatter over as many members as
+ * Chooses the standby member of each key group of one task group. It is in another zone than the owner if the group has
+ * one, else on another host, and else on another worker. The standbys of one worker, and of one host, scatter over as many members as
  * possible, so that a failure adds little load to each.
  */
 final class StandbyAssigner {
     private final int[] workerIndexes;
     private final int[] hostIndexes;
+    private final int[] zoneIndexes;
 
     /** By the owner's worker index, then by standby member; for all stages. */
     private final int[][] countsByWorker;
@@ -27,6 +28,9 @@ final class StandbyAssigner {
     StandbyAssigner(List<WorkerSlots> workers) {
         workerIndexes = indexValues(workers.stream().map(WorkerSlots::id).toList());
         hostIndexes = indexValues(workers.stream().map(WorkerSlots::host).toList());
+        zoneIndexes = indexValues(workers.stream()
+                .map(worker -> worker.zone() == null ? "host " + worker.host() : worker.zone())
+                .toList());
         countsByWorker = new int[workers.size()][workers.size()];
         countsByHost = new int[workers.size()][workers.size()];
     }
@@ -79,12 +83,17 @@ final class StandbyAssigner {
     }
 
     private int[] findFailureDomains(int[] taskCounts) {
-        long hostCount = IntStream.range(0, taskCounts.length)
-                .filter(member -> taskCounts[member] > 0)
-                .map(member -> hostIndexes[member])
-                .distinct()
-                .count();
-        return hostCount > 1 ? hostIndexes : workerIndexes;
+        for (int[] domains : List.of(zoneIndexes, hostIndexes)) {
+            long domainCount = IntStream.range(0, taskCounts.length)
+                    .filter(member -> taskCounts[member] > 0)
+                    .map(member -> domains[member])
+                    .distinct()
+                    .count();
+            if (domainCount > 1) {
+                return domains;
+            }
+        }
+        return workerIndexes;
     }
 
     private int compareMembers(int owner, int member, int other, int[] freeCounts) {

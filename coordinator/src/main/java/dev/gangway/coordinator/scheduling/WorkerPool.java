@@ -100,6 +100,11 @@ public final class WorkerPool {
     private static WorkerSlots toSlots(WorkerSession session) {
         NodeMessage.RegisterWorker worker = session.getRegistration();
         return new WorkerSlots(
-                worker.nodeId(), worker.incarnation(), worker.host(), worker.slotCount(), worker.loopAddresses());
+                worker.nodeId(),
+                worker.incarnation(),
+                worker.host(),
+                worker.zone(),
+                worker.slotCount(),
+                worker.loopAddresses());
     }
 }

@@ -2,63 +2,101 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.protocol.cluster.ShardInfo;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Derives the next {@link ShardInfo} of a shard. Each change begins a new leader epoch. */
+/** Derives the next {@link ShardInfo} of a shard. */
 public final class ShardChanges {
-    private static final long NO_INCARNATION = 0;
-
     private ShardChanges() {}
 
     public static ShardInfo setAbandonedReplicas(ShardInfo shard, List<String> abandonedReplicas) {
-        return changeReplicas(shard, shard.replicas(), shard.foundingIncarnations(), abandonedReplicas);
+        return beginEpoch(shard, shard.leader(), shard.leaderIncarnation(), abandonedReplicas);
     }
 
     static ShardInfo appointLeader(ShardInfo shard, Session leader) {
+        return beginEpoch(shard, leader.getNodeId(), leader.getIncarnation(), shard.abandonedReplicas());
+    }
+
+    /** Makes the leader repeat its election. */
+    static ShardInfo beginEpoch(ShardInfo shard) {
+        return beginEpoch(shard, shard.leader(), shard.leaderIncarnation(), shard.abandonedReplicas());
+    }
+
+    /** Each node of {@code targetReplicas} that has no copy becomes a learner. */
+    static ShardInfo setTargetReplicas(ShardInfo shard, List<String> targetReplicas) {
+        List<String> learners = Stream.concat(
+                        shard.learners().stream(), targetReplicas.stream().filter(nodeId -> !shard.hasCopy(nodeId)))
+                .toList();
+        return changeHolders(shard, shard.replicas(), learners, targetReplicas, shard.foundingIncarnations());
+    }
+
+    /** The learner becomes the last voter. */
+    static ShardInfo promoteLearner(ShardInfo shard, String nodeId) {
+        return changeHolders(
+                shard,
+                appendNode(shard.replicas(), nodeId),
+                removeNode(shard.learners(), nodeId),
+                shard.targetReplicas(),
+                shard.foundingIncarnations());
+    }
+
+    static ShardInfo demoteVoter(ShardInfo shard, String nodeId) {
+        return changeHolders(
+                shard,
+                removeNode(shard.replicas(), nodeId),
+                appendNode(shard.learners(), nodeId),
+                shard.targetReplicas(),
+                shard.foundingIncarnations());
+    }
+
+    /** The learners delete their copies, so no incarnation may count as founding if it later gets a new one. */
+    static ShardInfo retireLearners(ShardInfo shard) {
+        return changeHolders(shard, shard.replicas(), List.of(), shard.targetReplicas(), List.of());
+    }
+
+    private static ShardInfo beginEpoch(
+            ShardInfo shard, String leader, long leaderIncarnation, List<String> abandonedReplicas) {
         return new ShardInfo(
                 shard.id(),
                 shard.kind(),
                 shard.jobId(),
                 shard.replicas(),
-                leader.getNodeId(),
-                leader.getIncarnation(),
+                leader,
+                leaderIncarnation,
                 shard.leaderEpoch() + 1,
                 shard.foundingIncarnations(),
-                shard.abandonedReplicas());
+                List.copyOf(abandonedReplicas),
+                shard.targetReplicas(),
+                shard.learners(),
+                shard.replicaSetVersion());
     }
 
-    static ShardInfo addReplica(ShardInfo shard, String nodeId) {
-        List<String> replicas = new ArrayList<>(shard.replicas());
-        replicas.add(nodeId);
-        return changeReplicas(shard, replicas, shard.foundingIncarnations(), shard.abandonedReplicas());
-    }
-
-    /** The replaced node deletes its copy, so its incarnation must not count as founding if it ever gets a new one. */
-    static ShardInfo replaceReplica(ShardInfo shard, String oldNodeId, String newNodeId) {
-        int index = shard.replicas().indexOf(oldNodeId);
-        List<String> replicas = new ArrayList<>(shard.replicas());
-        replicas.set(index, newNodeId);
-        List<Long> founders = new ArrayList<>(shard.foundingIncarnations());
-        if (index < founders.size()) {
-            founders.set(index, NO_INCARNATION);
-        }
-        List<String> abandoned =
-                shard.abandonedReplicas().stream().filter(replicas::contains).toList();
-        return changeReplicas(shard, replicas, founders, abandoned);
-    }
-
-    private static ShardInfo changeReplicas(
-            ShardInfo shard, List<String> replicas, List<Long> founders, List<String> abandoned) {
+    private static ShardInfo changeHolders(
+            ShardInfo shard,
+            List<String> voters,
+            List<String> learners,
+            List<String> targetReplicas,
+            List<Long> founders) {
         return new ShardInfo(
                 shard.id(),
                 shard.kind(),
                 shard.jobId(),
-                List.copyOf(replicas),
+                voters,
                 shard.leader(),
                 shard.leaderIncarnation(),
-                shard.leaderEpoch() + 1,
-                List.copyOf(founders),
-                List.copyOf(abandoned));
+                shard.leaderEpoch(),
+                founders,
+                shard.abandonedReplicas().stream().filter(voters::contains).toList(),
+                List.copyOf(targetReplicas),
+                learners,
+                shard.replicaSetVersion() + (voters.equals(shard.replicas()) ? 0 : 1));
+    }
+
+    static List<String> appendNode(List<String> nodeIds, String nodeId) {
+        return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).toList();
+    }
+
+    static List<String> removeNode(List<String> nodeIds, String nodeId) {
+        return nodeIds.stream().filter(other -> !other.equals(nodeId)).toList();
     }
 }

@@ -6,6 +6,8 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers questions about shards from the last heartbeats of the live log nodes. */
@@ -42,7 +44,7 @@ public final class ShardHealth {
                         || listHealthyReplicas(shard).size() >= shard.countMajority());
     }
 
-    /** Whether the replica is alive and has lost no data. */
+    /** Whether the replica is alive and has lost nothing that it acknowledged. It may be far behind. */
     public boolean isHealthy(ShardInfo shard, String nodeId) {
         ShardReport report = findReport(shard, nodeId);
         return report != null && (report.state() == State.FOLLOWING || report.state() == State.LEADING);
@@ -54,21 +56,69 @@ public final class ShardHealth {
                 .toList();
     }
 
-    /** Whether the replica is healthy and has accepted the current leader epoch. */
-    public boolean isCurrent(ShardInfo shard, String nodeId) {
+    /** Whether the replica is healthy, and the serving leader confirms that it syncs what is committed. */
+    public boolean isInSync(ShardInfo shard, String nodeId) {
+        ShardReport report = findServingReport(shard);
+        return report != null && report.progress().inSyncReplicas().contains(nodeId) && isHealthy(shard, nodeId);
+    }
+
+    /** Whether the replica is in sync, and has all older segments too. */
+    public boolean isCaughtUp(ShardInfo shard, String nodeId) {
+        return isInSync(shard, nodeId) && getMissingBytes(shard, nodeId) == 0;
+    }
+
+    /** The voters that are caught up or, while no leader can tell, that have lost no data. */
+    public List<String> listCaughtUpReplicas(ShardInfo shard) {
+        return listHealthyReplicas(shard).stream()
+                .filter(nodeId -> getMissingBytes(shard, nodeId) == 0 && (!isServing(shard) || isInSync(shard, nodeId)))
+                .toList();
+    }
+
+    /** The size of the older segments that the replica has yet to copy; 0 if it does not report. */
+    long getMissingBytes(ShardInfo shard, String nodeId) {
         ShardReport report = findReport(shard, nodeId);
-        return report != null && report.leaderEpoch() == shard.leaderEpoch() && isHealthy(shard, nodeId);
+        return report == null ? 0 : report.progress().missingBytes();
     }
 
-    /** Whether the shard serves, and keeps a current majority without {@code nodeId}. */
-    public boolean hasMajorityWithout(ShardInfo shard, String nodeId) {
-        long currentCount = shard.replicas().stream()
-                .filter(replica -> !replica.equals(nodeId) && isCurrent(shard, replica))
-                .count();
-        return isServing(shard) && currentCount >= shard.countMajority();
+    /** How far the replica's log ends before the longest one of a live voter. */
+    long getLagBytes(ShardInfo shard, String nodeId) {
+        long maxPosition = shard.replicas().stream()
+                .mapToLong(voterId -> getSyncedPosition(shard, voterId))
+                .max()
+                .orElse(0);
+        return Math.max(0, maxPosition - getSyncedPosition(shard, nodeId));
     }
 
-    public boolean isFullyReplicated(ShardInfo shard) {
-        return isServing(shard) && shard.replicas().stream().allMatch(nodeId -> isCurrent(shard, nodeId));
+    private long getSyncedPosition(ShardInfo shard, String nodeId) {
+        ShardReport report = findReport(shard, nodeId);
+        return report == null ? 0 : report.progress().syncedPosition();
+    }
+
+    /** The size of the largest live voter. */
+    public long getSizeBytes(ShardInfo shard) {
+        return shard.replicas().stream()
+                .map(nodeId -> findReport(shard, nodeId))
+                .filter(Objects::nonNull)
+                .mapToLong(ShardReport::sizeBytes)
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether the leader has committed an entry with the shard's current voters. */
+    boolean hasCommittedReplicaSet(ShardInfo shard) {
+        ShardReport report = findServingReport(shard);
+        return report != null && report.progress().committedReplicaSetVersion() == shard.replicaSetVersion();
+    }
+
+    /** Whether the voters other than {@code nodeId} that meet {@code condition} are a majority. */
+    boolean hasMajorityWithout(ShardInfo shard, String nodeId, BiPredicate<ShardInfo, String> condition) {
+        return shard.replicas().stream()
+                        .filter(voterId -> !voterId.equals(nodeId) && condition.test(shard, voterId))
+                        .count()
+                >= shard.countMajority();
+    }
+
+    boolean isFullyReplicated(ShardInfo shard) {
+        return shard.replicas().stream().allMatch(nodeId -> isCaughtUp(shard, nodeId));
     }
 }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * log; the rules here only decide availability and balance.
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
- * replica is healthy, stalls, is slow, is drained or is excluded. It returns to its preferred leader once it has been
+ * replica is healthy, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
  * fully replicated for a while, and that node answers as quickly as its peers.
  */
 public final class ShardLeaderSupervisor {
@@ -43,6 +43,8 @@ public final class ShardLeaderSupervisor {
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long CATCH_UP_PERIOD_MS = 5_000;
     private static final long STABLE_PERIOD_MS = 15_000;
+    /** More than the heartbeats of replicas that are in sync differ by, and quick for a new leader to copy. */
+    private static final long MAX_SUCCESSOR_LAG_BYTES = 32 << 20;
     /** A leader change delays the watermark, so shards that return to their preferred leader do it together. */
     private static final long REBALANCE_INTERVAL_MS = 10_000;
 
@@ -133,13 +135,17 @@ public final class ShardLeaderSupervisor {
                 || hasState(shard, leader, State.FAILED)) {
             return listLiveReplicas(shard, replica -> !hasState(shard, replica, State.FAILED));
         }
-        Predicate<LogSession> healthyFollower =
-                replica -> !replica.getNodeId().equals(shard.leader()) && health.isHealthy(shard, replica.getNodeId());
+        Predicate<LogSession> healthyFollower = replica -> !replica.getNodeId().equals(shard.leader())
+                && health.isHealthy(shard, replica.getNodeId())
+                && !isFarBehind(shard, replica);
         long idleMs = clock.getTimeMs() - times.lastWorkingMs;
-        if (hasState(shard, leader, State.RECOVERING)) {
+        boolean serving = health.isServing(shard);
+        if (!serving && idleMs >= STALLED_OPERATION_MS && isFarBehind(shard, leader)) {
+            return listLiveReplicas(
+                    shard, replica -> !isFarBehind(shard, replica) && !hasState(shard, replica, State.FAILED));
+        } else if (hasState(shard, leader, State.RECOVERING)) {
             return idleMs >= STALLED_OPERATION_MS ? listLiveReplicas(shard, healthyFollower) : List.of();
         }
-        boolean serving = health.isServing(shard);
         if (health.listHealthyReplicas(shard).size() < shard.countMajority()) {
             times.lastWorkingMs = clock.getTimeMs();
         } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
@@ -152,15 +158,31 @@ public final class ShardLeaderSupervisor {
                 recordStall(shard, times);
             }
             return successors;
-        } else if (!isAcceptableLeader(shard.leader()) && health.hasMajorityWithout(shard, shard.leader())) {
-            boolean drained = store.getProposed().getLogNode(shard.leader()).mode() != NodeMode.ACTIVE;
-            return listLiveReplicas(
-                    shard,
-                    healthyFollower
-                            .and(replica -> isAcceptableLeader(replica.getNodeId()))
-                            .and(replica -> drained || !wasRecentlyDown(replica)));
         }
-        return List.of();
+        return listPlannedSuccessors(shard);
+    }
+
+    /** The leader works, so it stays unless the change is certain to be quick. */
+    private List<LogSession> listPlannedSuccessors(ShardInfo shard) {
+        String leaderId = shard.leader();
+        Predicate<LogSession> isReady =
+                replica -> !replica.getNodeId().equals(leaderId) && health.isCaughtUp(shard, replica.getNodeId());
+        if (health.getMissingBytes(shard, leaderId) > 0) {
+            return listLiveReplicas(shard, isReady);
+        } else if (!health.hasMajorityWithout(shard, leaderId, health::isInSync)) {
+            return List.of();
+        } else if (!shard.targetReplicas().contains(leaderId)
+                && shard.replicas().size() > shard.targetReplicas().size()) {
+            return listLiveReplicas(
+                    shard, isReady.and(replica -> shard.targetReplicas().contains(replica.getNodeId())));
+        } else if (isAcceptableLeader(leaderId)) {
+            return List.of();
+        }
+        boolean drained = store.getProposed().getLogNode(leaderId).mode() != NodeMode.ACTIVE;
+        return listLiveReplicas(
+                shard,
+                isReady.and(replica -> isAcceptableLeader(replica.getNodeId()))
+                        .and(replica -> drained || !wasRecentlyDown(replica)));
     }
 
     private ShardTimes trackShard(ShardInfo shard) {
@@ -194,8 +216,10 @@ public final class ShardLeaderSupervisor {
         }
         List<Change> changes = new ArrayList<>();
         for (ShardInfo shard : metadata.getShards()) {
-            LogSession preferred = membership.findLiveLogNode(shard.replicas().get(0));
+            LogSession preferred =
+                    membership.findLiveLogNode(shard.targetReplicas().get(0));
             if (preferred != null
+                    && shard.replicas().contains(preferred.getNodeId())
                     && !preferred.getNodeId().equals(shard.leader())
                     && isAcceptableLeader(preferred.getNodeId())
                     && !membership.getDelays().isLagging(preferred)
@@ -217,8 +241,10 @@ public final class ShardLeaderSupervisor {
     private Comparator<LogSession> rankCandidates(ShardInfo shard, Collection<ShardInfo> shards) {
         Predicate<ShardInfo> isPairedShard = other -> other.jobId() == shard.jobId()
                 && other.kind() != shard.kind()
-                && other.replicas().equals(shard.replicas());
-        return Comparator.comparing((LogSession node) -> !health.isHealthy(shard, node.getNodeId()))
+                && other.targetReplicas().equals(shard.targetReplicas());
+        return Comparator.comparing((LogSession node) -> isFarBehind(shard, node))
+                .thenComparing(node -> !health.isHealthy(shard, node.getNodeId()))
+                .thenComparing(node -> health.getMissingBytes(shard, node.getNodeId()) > 0)
                 .thenComparing(node -> !isAcceptableLeader(node.getNodeId()))
                 .thenComparingLong(node -> node.getHeartbeat().unreachablePeers().stream()
                         .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
@@ -250,7 +276,12 @@ public final class ShardLeaderSupervisor {
                 && !membership.getExclusions().isExcluded(nodeId);
     }
 
-    /** Such a node may be far behind, and a shard is unavailable while its new leader copies the missing entries. */
+    /** A shard is unavailable while its new leader copies the entries that it lacks. */
+    private boolean isFarBehind(ShardInfo shard, LogSession node) {
+        return health.getLagBytes(shard, node.getNodeId()) > MAX_SUCCESSOR_LAG_BYTES;
+    }
+
+    /** Such a node may fail again. */
     private boolean wasRecentlyDown(LogSession node) {
         return lastDownMsByNode.containsKey(node.getNodeId());
     }

@@ -10,10 +10,9 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replicas of shards. The first replica of a shard is its preferred leader, and preferred leaders are
@@ -50,22 +49,16 @@ public final class ShardPlacer {
         return new JobShards(List.copyOf(outputShardIds), List.copyOf(changelogShardIds));
     }
 
-    /**
-     * Chooses a node for one more replica beside {@code replicas}: a live one, on another host if there is one, with
-     * the fewest replicas. Returns null if no node is left.
-     */
-    static @Nullable LogNodeRecord chooseAdditionalReplica(
-            Metadata metadata, List<String> replicas, Predicate<LogNodeRecord> eligible) {
-        List<String> hosts =
-                replicas.stream().map(id -> metadata.getLogNode(id).host()).toList();
-        return metadata.getLogNodes().stream()
-                .filter(node -> node.mode() != NodeMode.REMOVED && !replicas.contains(node.id()) && eligible.test(node))
-                .min(Comparator.comparing((LogNodeRecord node) -> !node.info().alive())
-                        .thenComparing(node -> hosts.contains(node.host()))
-                        .thenComparing(LogNodeRecord::mode)
-                        .thenComparingLong(node ->
-                                countShards(metadata, shard -> shard.replicas().contains(node.id()))))
-                .orElse(null);
+    /** Orders the nodes for one more replica beside {@code replicas}, best first. */
+    static Comparator<LogNodeRecord> rankAdditionalReplicas(
+            Metadata metadata, ReplicaLoad load, TopicKind kind, List<String> replicas) {
+        return Comparator.comparing((LogNodeRecord node) -> !node.info().alive())
+                .thenComparing(
+                        node -> ReplicaSpread.measureSpread(metadata, ShardChanges.appendNode(replicas, node.id())),
+                        Comparator.reverseOrder())
+                .thenComparing(LogNodeRecord::mode)
+                .thenComparingInt(node -> load.countReplicas(node.id(), kind))
+                .thenComparingInt(node -> load.countReplicas(node.id()));
     }
 
     private static int countShards(Metadata metadata, int partitionCount) {
@@ -75,23 +68,19 @@ public final class ShardPlacer {
         return (int) Math.max(1, Math.min(nodeCount, partitionCount / MIN_PARTITIONS_PER_SHARD));
     }
 
-    private static long countShards(Metadata metadata, Predicate<ShardInfo> condition) {
-        return metadata.getShards().stream().filter(condition).count();
-    }
-
     private static List<LogNodeRecord> chooseReplicas(Metadata metadata, TopicKind kind) {
+        ReplicaLoad load = new ReplicaLoad(metadata);
+        List<LogNodeRecord> candidates = new ArrayList<>(metadata.getLogNodes());
+        candidates.removeIf(node -> node.mode() == NodeMode.REMOVED);
+        Comparator<LogNodeRecord> leaderOrder = Comparator.comparingInt(
+                        (LogNodeRecord node) -> load.countLeaders(node.id(), kind))
+                .thenComparingInt(node -> load.countLeaders(node.id()));
         List<String> replicas = new ArrayList<>();
-        metadata.getLogNodes().stream()
-                .filter(node -> node.mode() != NodeMode.REMOVED)
-                .min(Comparator.comparingLong((LogNodeRecord node) ->
-                                countShards(metadata, shard -> shard.kind() == kind && isPreferredLeader(shard, node)))
-                        .thenComparingLong(node -> countShards(metadata, shard -> isPreferredLeader(shard, node))))
-                .ifPresent(node -> replicas.add(node.id()));
-        while (replicas.size() < REPLICA_COUNT) {
-            LogNodeRecord next = chooseAdditionalReplica(metadata, replicas, node -> true);
-            if (next == null) {
-                break;
-            }
+        while (replicas.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+            LogNodeRecord next = Collections.min(
+                    candidates,
+                    replicas.isEmpty() ? leaderOrder : rankAdditionalReplicas(metadata, load, kind, replicas));
+            candidates.remove(next);
             replicas.add(next.id());
         }
         List<LogNodeRecord> nodes = replicas.stream().map(metadata::getLogNode).toList();
@@ -103,10 +92,6 @@ public final class ShardPlacer {
                             + " log nodes are alive");
         }
         return nodes;
-    }
-
-    private static boolean isPreferredLeader(ShardInfo shard, LogNodeRecord node) {
-        return shard.replicas().get(0).equals(node.id());
     }
 
     private static int createShard(Transaction transaction, TopicKind kind, long jobId, List<LogNodeRecord> replicas) {

@@ -32,7 +32,7 @@ class GroupPlannerTest {
             List<Address> loops = IntStream.range(0, loopCount)
                     .mapToObj(loop -> new Address(id, loop))
                     .toList();
-            workers.add(new WorkerSlots(id, 1, "host-" + index / 10, slotCounts.apply(index), loops));
+            workers.add(new WorkerSlots(id, 1, "host-" + index / 10, null, slotCounts.apply(index), loops));
         }
         return workers;
     }

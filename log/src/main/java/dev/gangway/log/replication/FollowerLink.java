@@ -30,6 +30,7 @@ final class FollowerLink implements PeerConnection.Listener {
     private final ShardStore store;
     private final String peerId;
     private final PeerConnection connection;
+    private final LagTracker lag;
     private PeerMessage.@Nullable Promise promise;
     private @Nullable Progress stream;
     private long keepAliveNs;
@@ -55,6 +56,7 @@ final class FollowerLink implements PeerConnection.Listener {
         this.store = store;
         this.peerId = peerId;
         connection = new PeerConnection(node, peerId, this);
+        lag = new LagTracker(node.getNanoTime());
     }
 
     void handleTick() {
@@ -87,6 +89,7 @@ final class FollowerLink implements PeerConnection.Listener {
             stream.syncedPosition = ack.syncedPosition();
             streamEntries();
             leader.advanceCommit();
+            lag.recordPositions(ack.syncedPosition(), leader.getCommitPosition(), node.getNanoTime());
         }
     }
 
@@ -158,6 +161,11 @@ final class FollowerLink implements PeerConnection.Listener {
         }
         boolean healthy = Math.min(leader.getCommitPosition(), stream.syncedPosition) >= stream.joinPosition;
         return new Quorum.Voter(peerId, healthy, stream.syncedPosition);
+    }
+
+    boolean isInSync() {
+        Quorum.Voter voter = getVoter();
+        return stream != null && voter != null && voter.healthy() && lag.isInSync(node.getNanoTime());
     }
 
     @Nullable

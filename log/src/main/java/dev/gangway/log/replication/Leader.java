@@ -4,6 +4,7 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
@@ -52,9 +53,15 @@ public final class Leader {
     private final List<FollowerLink> links = new ArrayList<>();
     private final Deque<CommitWaiter> waiters = new ArrayDeque<>();
     private final FlushScheduler flushes;
+    private final LagTracker ownLag;
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
     private long termStartPosition;
+    private long replicaSetVersion;
+
+    /** The end of the first entry that was appended with the voters of {@link #replicaSetVersion}. */
+    private long replicaSetPosition;
+
     private long commitPosition;
     private long rollPosition;
 
@@ -65,8 +72,25 @@ public final class Leader {
         this.term = term;
         createdNs = node.getNanoTime();
         flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
-        for (String peerId : node.findPeerIds(replica.getShard())) {
-            links.add(new FollowerLink(node, this, store, peerId));
+        ownLag = new LagTracker(createdNs);
+        applyHolders();
+    }
+
+    /** Follows a change of the shard's voters or learners, without ending the term. */
+    void applyHolders() {
+        List<String> newPeerIds = new ArrayList<>(node.findPeerIds(getShard()));
+        for (FollowerLink link : List.copyOf(links)) {
+            if (!newPeerIds.remove(link.getPeerId())) {
+                links.remove(link);
+                link.close();
+            }
+        }
+        newPeerIds.forEach(peerId -> links.add(new FollowerLink(node, this, store, peerId)));
+        if (replicaSetVersion != getShard().replicaSetVersion()) {
+            replicaSetVersion = getShard().replicaSetVersion();
+            if (phase == Phase.STARTING || phase == Phase.ELECTED) {
+                replicaSetPosition = appendEntry(allocateEntry(EntryType.CLOCK, 0));
+            }
         }
     }
 
@@ -78,6 +102,7 @@ public final class Leader {
         }
         checkElection();
         advanceCommit();
+        ownLag.recordPositions(store.getLog().getSyncedPosition(), commitPosition, node.getNanoTime());
     }
 
     void handlePromise(FollowerLink link) {
@@ -247,11 +272,29 @@ public final class Leader {
                 node.getId(), replica.isHealthy(), store.getLog().getSyncedPosition()));
         for (FollowerLink link : links) {
             Quorum.Voter voter = link.getVoter();
-            if (voter != null) {
+            if (voter != null && isVoter(link)) {
                 voters.add(voter);
             }
         }
         return voters;
+    }
+
+    private boolean isVoter(FollowerLink link) {
+        return getShard().replicas().contains(link.getPeerId());
+    }
+
+    /** The voters and learners that have recently synced everything committed, this replica included. */
+    List<String> listInSyncReplicas() {
+        List<String> nodeIds = new ArrayList<>();
+        if (replica.isHealthy() && ownLag.isInSync(node.getNanoTime())) {
+            nodeIds.add(node.getId());
+        }
+        links.stream().filter(FollowerLink::isInSync).forEach(link -> nodeIds.add(link.getPeerId()));
+        return nodeIds;
+    }
+
+    long getCommittedReplicaSetVersion() {
+        return isElected() && commitPosition >= replicaSetPosition ? replicaSetVersion : ReplicaProgress.NO_VERSION;
     }
 
     void close() {
@@ -273,7 +316,7 @@ public final class Leader {
     public boolean isResponsive() {
         int responsiveCount = 1;
         for (FollowerLink link : links) {
-            responsiveCount += link.getSilenceMs() < QUORUM_TIMEOUT_MS ? 1 : 0;
+            responsiveCount += isVoter(link) && link.getSilenceMs() < QUORUM_TIMEOUT_MS ? 1 : 0;
         }
         return isElected() && responsiveCount >= getShard().countMajority() && getStalledMs() < QUORUM_TIMEOUT_MS;
     }

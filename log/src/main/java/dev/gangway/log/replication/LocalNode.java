@@ -61,9 +61,9 @@ public final class LocalNode {
         this.topology = topology;
     }
 
-    /** The shard's other replicas. */
+    /** The shard's other voters and learners. */
     List<String> findPeerIds(ShardInfo shard) {
-        return shard.replicas().stream()
+        return shard.listHolders().stream()
                 .filter(replicaId -> !replicaId.equals(id))
                 .toList();
     }

@@ -6,10 +6,12 @@ import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
+import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.runtime.Connection;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,6 +79,8 @@ public final class Replica implements ShardLog.Listener {
         if (newEpoch) {
             promiseTerm(shard.leaderEpoch() << ELECTION_COUNT_BITS);
             startElection();
+        } else if (leader != null) {
+            leader.applyHolders();
         }
     }
 
@@ -282,8 +286,17 @@ public final class Replica implements ShardLog.Listener {
                 servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
                 servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
                 getSizeBytes(),
+                createProgress(),
                 new RecoveryReport(findCommittedPosition(), RecoveryReport.Wait.NONE, 0),
                 describeProblem(diskStalledMs));
+    }
+
+    private ReplicaProgress createProgress() {
+        return new ReplicaProgress(
+                store == null ? 0 : store.getLog().getSyncedPosition(),
+                0,
+                leader == null ? List.of() : leader.listInSyncReplicas(),
+                leader == null ? ReplicaProgress.NO_VERSION : leader.getCommittedReplicaSetVersion());
     }
 
     private LogPosition findCommittedPosition() {

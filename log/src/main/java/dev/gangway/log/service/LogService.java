@@ -90,6 +90,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 config.nodeId(),
                 node.getIncarnation(),
                 config.host(),
+                config.zone(),
                 config.address(),
                 config.kafkaAddress(),
                 metadata == null ? null : metadata.clusterId()));

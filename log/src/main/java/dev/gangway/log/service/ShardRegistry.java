@@ -77,7 +77,7 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         Set<Integer> assignedIds = new HashSet<>();
         for (ShardInfo info : topology.shards()) {
-            if (info.replicas().contains(node.getId()) && !deletingShardIds.contains(info.id())) {
+            if (info.hasCopy(node.getId()) && !deletingShardIds.contains(info.id())) {
                 assignedIds.add(info.id());
                 assignShard(info, topicsByShardId.getOrDefault(info.id(), List.of()), assignment.pins());
             }

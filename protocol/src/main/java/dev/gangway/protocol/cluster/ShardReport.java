@@ -19,6 +19,7 @@ public record ShardReport(
         long fencedAttempt,
         long visibleEpoch,
         long sizeBytes,
+        ReplicaProgress progress,
         RecoveryReport recovery,
         @Nullable String detail) {
     public enum State {

@@ -50,6 +50,7 @@ public sealed interface NodeMessage {
             String nodeId,
             long incarnation,
             String host,
+            @Nullable String zone,
             int slotCount,
             List<Address> loopAddresses,
             long memoryLimitBytes,
@@ -66,6 +67,7 @@ public sealed interface NodeMessage {
             String nodeId,
             long incarnation,
             String host,
+            @Nullable String zone,
             Address address,
             Address kafkaAddress,
             @Nullable String clusterId)

@@ -111,6 +111,7 @@ public final class SimulatedCluster {
         var config = new WorkerConfig(
                 nodeId,
                 hostName,
+                null,
                 shape.slotsPerWorker(),
                 addresses,
                 List.copyOf(coordinatorAddresses.values()),

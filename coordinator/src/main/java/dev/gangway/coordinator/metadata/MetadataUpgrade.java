@@ -1,0 +1,26 @@
+package dev.gangway.coordinator.metadata;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/** Adds to a stored command or snapshot the fields that its version did not have. */
+final class MetadataUpgrade {
+    private MetadataUpgrade() {}
+
+    static void addMissingFields(ObjectNode record, int version, Class<?> type) {
+        if (version < 2 && type == Snapshot.class) {
+            record.putArray("exclusions");
+        }
+        if (version < 3) {
+            for (JsonNode shard : record.findParents("foundingIncarnations")) {
+                ((ObjectNode) shard).put("replicaSetVersion", 0).putArray("learners");
+                ((ObjectNode) shard).set("targetReplicas", shard.get("replicas"));
+            }
+            for (JsonNode parent : record.findParents("info")) {
+                if (parent.get("info").has("brokerId")) {
+                    ((ObjectNode) parent).putNull("zone");
+                }
+            }
+        }
+    }
+}
