@@ -1,12 +1,21 @@
 package dev.gangway.cli.cluster;
 
 import static dev.gangway.cli.command.Help.EXAMPLE;
+import static java.util.Objects.requireNonNull;
 
+import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.DataLossOption;
 import dev.gangway.cli.command.Output;
+import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.cli.node.NodeConfigFile;
+import dev.gangway.coordinator.consensus.MetadataBackup;
+import dev.gangway.protocol.admin.AdminClient;
+import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -83,6 +92,74 @@ public final class ClusterCommand {
             throws IOException {
         target.createClient().forceRecovery();
         output.printResult(Map.of("recovering", true), () -> "Recovery has begun; `cluster status` shows its end.");
+    }
+
+    @Command(
+            name = "accept-coordinators",
+            description = "After coordinators were moved or added in the node files, continue as the same cluster.",
+            footer = EXAMPLE + "cluster accept-coordinators --connect host-1:7000,host-2:7000,host-4:7000")
+    void acceptCoordinators(@Mixin ClusterTarget target, @Mixin Output output) throws IOException {
+        AdminClient client = target.createClient();
+        client.acceptCoordinators();
+        client.getClusterStatus();
+        output.printResult(Map.of("accepted", true), () -> "The cluster continues with the new coordinators.");
+    }
+
+    @Command(
+            name = "backup",
+            description = "Save the coordinators' metadata to a file, while the cluster runs. It has no records.",
+            footer = EXAMPLE + "cluster backup --dir /tmp/gangway metadata.backup")
+    void saveBackup(
+            @Mixin ClusterTarget target,
+            @Parameters(paramLabel = "FILE", description = "The file to create or replace.") Path file,
+            @Mixin Output output)
+            throws IOException {
+        byte[] backup = target.createClient().createBackup();
+        MetadataBackup.saveBackup(backup, file);
+        output.printResult(
+                Map.of("file", file.toString(), "bytes", backup.length), () -> "Saved the metadata to " + file + ".");
+    }
+
+    /** The coordinators into whose data directories a backup is restored. */
+    static final class RestoreTarget {
+        @Option(names = "--dir", paramLabel = "DIR", description = "Every coordinator of this local cluster.")
+        private @Nullable Path root;
+
+        @Option(names = "--config", paramLabel = "FILE", description = "The coordinator with this node file.")
+        private @Nullable Path configFile;
+
+        List<Path> listDataDirectories() throws IOException {
+            if (root != null && configFile == null) {
+                return LocalCluster.openCluster(root).listCoordinatorDirectories();
+            }
+            if (root != null || configFile == null) {
+                throw CommandException.createUsageError("give exactly one of --dir and --config");
+            }
+            NodeConfig config = NodeConfigFile.readConfig(configFile);
+            if (config.role() != NodeRole.COORDINATOR) {
+                throw CommandException.createUsageError("--config=" + configFile + " is not a coordinator's file");
+            }
+            return List.of(configFile
+                    .toAbsolutePath()
+                    .resolveSibling(requireNonNull(config.dataDir()))
+                    .normalize());
+        }
+    }
+
+    @Command(
+            name = "restore",
+            description = "Write a metadata backup into the empty data directories of stopped coordinators.",
+            footer = EXAMPLE + "cluster restore --config /etc/gangway/node.yaml metadata.backup")
+    void restoreBackup(
+            @Mixin RestoreTarget target,
+            @Parameters(paramLabel = "BACKUP", description = "A file from `cluster backup`.") Path file,
+            @Mixin Output output)
+            throws IOException {
+        List<Path> directories = target.listDataDirectories();
+        MetadataBackup.restoreBackup(file, directories);
+        output.printResult(
+                Map.of("data_dirs", directories.stream().map(Path::toString).toList()),
+                () -> "Restored the metadata. Start the coordinators; `cluster status` says if the log is newer.");
     }
 
     @Command(

@@ -49,8 +49,9 @@ final class ClusterSettingsOptions {
     ClusterSettings applyTo(@Nullable ClusterSettings stored) {
         if (stored != null) {
             requireUnchanged("--log-nodes", logNodeCount, stored.logNodeCount());
-            requireUnchanged("--coordinators", coordinatorCount, stored.coordinatorCount());
-            requireUnchanged("--base-port", basePort, stored.basePort());
+            if (coordinatorCount != null && coordinatorCount < stored.coordinatorCount()) {
+                requireUnchanged("--coordinators", coordinatorCount, stored.coordinatorCount());
+            }
         }
         ClusterSettings base = requireNonNullElse(stored, ClusterSettings.DEFAULTS);
         ClusterSettings settings = new ClusterSettings(

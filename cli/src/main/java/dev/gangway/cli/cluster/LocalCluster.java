@@ -143,6 +143,13 @@ public final class LocalCluster {
         return directory.getDataDirectory(nodeId);
     }
 
+    List<Path> listCoordinatorDirectories() {
+        return nodes.stream()
+                .filter(node -> node.role() == NodeStatus.NodeRole.COORDINATOR)
+                .map(node -> getDataDirectory(node.id()))
+                .toList();
+    }
+
     /**
      * Kills every node and returns their number. Nodes have no shutdown procedure: all that they have acknowledged is
      * durable. Coordinators go first, so that they record no failure of the other nodes.
@@ -235,6 +242,7 @@ public final class LocalCluster {
         CoordinatorProbe probe = probeCoordinators();
         ClusterStatus status = probe.status();
         if (status == null) {
+            acceptCoordinatorsIfRequired(String.valueOf(probe.error()));
             return Optional.of(String.valueOf(probe.error()));
         }
         Set<String> aliveIds = listAliveIds(status);
@@ -249,6 +257,17 @@ public final class LocalCluster {
                 .filter(shard -> !shard.available())
                 .findFirst()
                 .map(shard -> "shard " + shard.id() + " is unavailable: " + shard.detail());
+    }
+
+    /** The options of {@code cluster start} are the command that changes a local cluster's coordinators. */
+    private void acceptCoordinatorsIfRequired(String waitReason) {
+        if (waitReason.contains("`cluster accept-coordinators`")) {
+            try {
+                new AdminClient(layout.listAdminAddresses(), STATUS_TIMEOUT, sslContext).acceptCoordinators();
+            } catch (AdminException error) {
+                // The next probe reports the coordinators' state, and repeats the request if they still wait.
+            }
+        }
     }
 
     private CoordinatorProbe probeCoordinators() {

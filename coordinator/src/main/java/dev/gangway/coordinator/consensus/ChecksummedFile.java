@@ -13,8 +13,11 @@ import java.util.zip.CRC32C;
  * A small file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload.
  */
 final class ChecksummedFile {
-    /** The version of the whole data directory, Ratis's segments included. Version 2 may hold metadata of version 2. */
-    static final int FORMAT_VERSION = 2;
+    /**
+     * The version of the whole data directory, Ratis's segments included. It may hold metadata up to the same version.
+     * Version 3 added the cluster identity and the commit record.
+     */
+    static final int FORMAT_VERSION = 3;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -22,11 +25,18 @@ final class ChecksummedFile {
 
     private ChecksummedFile() {}
 
-    static void writePayload(Path file, byte[] payload) throws IOException {
+    static byte[] encodePayload(byte[] payload) {
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + payload.length);
         content.putInt(0).putInt(FORMAT_VERSION).put(payload).putInt(0, computeChecksum(content.array()));
-        Path temporaryFile = file.resolveSibling("incomplete.tmp");
-        Files.write(temporaryFile, content.array());
+        return content.array();
+    }
+
+    static void writePayload(Path file, byte[] payload) throws IOException {
+        replaceFile(file, file.resolveSibling("incomplete.tmp"), encodePayload(payload));
+    }
+
+    static void replaceFile(Path file, Path temporaryFile, byte[] content) throws IOException {
+        Files.write(temporaryFile, content);
         FileSync.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         FileSync.syncPath(file.resolveSibling("."));

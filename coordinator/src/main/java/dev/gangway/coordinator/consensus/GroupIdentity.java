@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.consensus;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -11,13 +10,13 @@ import org.apache.ratis.protocol.RaftGroupId;
  * @param nonce distinguishes groups that were founded concurrently, of which at most one elects a leader
  * @param founders the peer ids of the initial voters
  */
-record GroupIdentity(long generation, long nonce, List<String> founders) {
+record GroupIdentity(long generation, long nonce, List<String> founders, ClusterIdentity cluster) {
     RaftGroupId toRaftGroupId() {
         return RaftGroupId.valueOf(new UUID(generation, nonce));
     }
 
-    /** Returns the generation of the group for which Ratis has created {@code groupDirectory}. */
-    static long parseGeneration(Path groupDirectory) {
-        return UUID.fromString(groupDirectory.getFileName().toString()).getMostSignificantBits();
+    /** {@code groupId} is the name of the directory that Ratis has created for a group. */
+    static long extractGeneration(UUID groupId) {
+        return groupId.getMostSignificantBits();
     }
 }

@@ -3,10 +3,10 @@ package dev.gangway.coordinator.consensus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -42,23 +42,29 @@ final class Incarnation implements AutoCloseable {
     private final ConsensusConfig config;
     private final ReplicaDirectory store;
     private final StateMachineRelay relay;
-    private final AtomicBoolean forced;
-    private final StoredLog storedLog;
+    private final Set<Consent> consents;
+    private final List<StoredLog> storedLogs;
+    private final List<StoredLog.Summary> storedLogSummaries;
+    /** See {@link RaftRequestFilter}. */
+    private final Object requestLock = new Object();
+
     private final String peerId;
     private final RaftServer server;
     private volatile @Nullable GroupIdentity group;
     private volatile byte @Nullable [] initialSnapshot;
     private volatile @Nullable RatisStateMachine stateMachine;
     private volatile RaftServer.@Nullable Division division;
+    private volatile @Nullable String obstacle;
     private long nextCallId;
 
-    Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, AtomicBoolean forced)
+    Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, Set<Consent> consents)
             throws IOException {
         this.config = config;
         this.store = store;
         this.relay = relay;
-        this.forced = forced;
-        storedLog = store.selectStoredLog();
+        this.consents = consents;
+        storedLogs = store.readStoredLogs();
+        storedLogSummaries = storedLogs.stream().map(StoredLog::createSummary).toList();
         peerId = PeerIds.createPeerId(config.nodeId(), id);
         Parameters parameters = new Parameters();
         if (config.credentials() != null) {
@@ -68,9 +74,11 @@ final class Incarnation implements AutoCloseable {
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (builder, types) -> builder.directExecutor()
-                        .intercept(new RecipientFilter(peerId, () -> division != null))
+                        .intercept(new RaftRequestFilter(peerId, () -> division != null, requestLock))
                         .addService(RecoveryRpc.createService(
-                                nodeId -> nodeId.equals(config.nodeId()) ? getStatus() : null,
+                                config,
+                                this::getStatus,
+                                storedLogs,
                                 requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(peerId))
@@ -90,7 +98,7 @@ final class Incarnation implements AutoCloseable {
         RaftServer.Division running = division;
         GroupIdentity chosenGroup = group;
         ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
-        LogPosition position = storedLog.position();
+        LogPosition position = LogPosition.EMPTY;
         if (running != null && chosenGroup != null) {
             if (Objects.requireNonNull(stateMachine).isVoter()
                     && running.getInfo().isAlive()) {
@@ -100,7 +108,22 @@ final class Incarnation implements AutoCloseable {
             position = new LogPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
         }
         return new ReplicaStatus(
-                peerId, chosenGroup, role, position, store.getHighestGeneration(), storedLog.damaged(), forced.get());
+                peerId,
+                chosenGroup,
+                role,
+                position,
+                store.getHighestGeneration(),
+                storedLogSummaries,
+                Set.copyOf(consents),
+                obstacle);
+    }
+
+    List<StoredLog> getStoredLogs() {
+        return storedLogs;
+    }
+
+    void setObstacle(String reason) {
+        obstacle = reason;
     }
 
     private static TermIndex findLastEntry(RaftServer.Division running) {
@@ -109,9 +132,10 @@ final class Incarnation implements AutoCloseable {
         return lastEntry == null ? running.getStateMachine().getLastAppliedTermIndex() : lastEntry;
     }
 
-    /** Founds {@code newGroup} with the whole stored log as its initial state. */
-    void foundGroup(GroupIdentity newGroup) throws IOException {
-        initialSnapshot = relay.replayLog(storedLog);
+    /** Founds {@code newGroup} with all of {@code log} as its initial state. */
+    void foundGroup(GroupIdentity newGroup, LogUnion log) throws IOException {
+        initialSnapshot = relay.replayLog(log);
+        obstacle = null;
         group = newGroup;
         startDivision(newGroup, newGroup.founders());
     }
@@ -130,7 +154,8 @@ final class Incarnation implements AutoCloseable {
     }
 
     private void startDivision(GroupIdentity chosenGroup, List<String> voters) throws IOException {
-        store.recordGeneration(chosenGroup.generation());
+        relay.setIdentity(chosenGroup.cluster().id());
+        store.recordGroup(id, chosenGroup.generation(), chosenGroup.cluster());
         stateMachine = new RatisStateMachine(relay, initialSnapshot);
         RaftGroup raftGroup = RaftGroup.valueOf(chosenGroup.toRaftGroupId(), createPeers(voters));
         RaftClientReply reply = server.groupManagement(
@@ -213,13 +238,15 @@ final class Incarnation implements AutoCloseable {
 
     /** Starts an election without waiting for the election timeout, as if {@code leaderPeerId} had handed over. */
     void startElection(String leaderPeerId) throws IOException {
-        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8(leaderPeerId))
-                        .setReplyId(server.getId().toByteString())
-                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(getGroupId())))
-                .setLeaderLastEntry(findLastEntry(getDivision()).toProto())
-                .build());
+        synchronized (requestLock) {
+            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(ByteString.copyFromUtf8(leaderPeerId))
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(getGroupId())))
+                    .setLeaderLastEntry(findLastEntry(getDivision()).toProto())
+                    .build());
+        }
     }
 
     /** Replaces the connection to {@code otherPeerId}, on a thread of its own because closing the old one blocks. */
@@ -232,15 +259,23 @@ final class Incarnation implements AutoCloseable {
         thread.start();
     }
 
-    void deleteEarlierIncarnations() throws IOException {
-        store.deleteOtherIncarnations(id);
+    void removeEarlierIncarnations() throws IOException {
+        store.removeOtherIncarnations(id, Objects.requireNonNull(group).cluster());
+    }
+
+    void syncCommitRecord() throws IOException {
+        Objects.requireNonNull(stateMachine).syncCommitRecord();
+    }
+
+    void repairSnapshot() throws IOException {
+        Objects.requireNonNull(stateMachine).repairSnapshot();
     }
 
     private RaftGroupId getGroupId() {
         return getDivision().getMemberId().getGroupId();
     }
 
-    private RaftServer.Division getDivision() {
+    RaftServer.Division getDivision() {
         return Objects.requireNonNull(division, "the incarnation has no group");
     }
 

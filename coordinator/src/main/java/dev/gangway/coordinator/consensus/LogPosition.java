@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.consensus;
 
 import java.util.Comparator;
+import java.util.UUID;
 
 /**
  * The last entry of a replica. The greatest position belongs to the most complete replica.
@@ -13,6 +14,16 @@ record LogPosition(long generation, long term, long index) implements Comparable
     private static final Comparator<LogPosition> ORDER = Comparator.comparingLong(LogPosition::generation)
             .thenComparingLong(LogPosition::term)
             .thenComparingLong(LogPosition::index);
+
+    /** A group that never had a leader has only its initial snapshot, at term 0, and has committed nothing. */
+    static LogPosition createInGroup(UUID groupId, long term, long index) {
+        return term == 0 ? EMPTY : new LogPosition(GroupIdentity.extractGeneration(groupId), term, index);
+    }
+
+    @Override
+    public String toString() {
+        return "(generation=" + generation + ", term=" + term + ", index=" + index + ")";
+    }
 
     @Override
     public int compareTo(LogPosition other) {

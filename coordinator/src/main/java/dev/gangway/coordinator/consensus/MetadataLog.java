@@ -26,6 +26,14 @@ public interface MetadataLog {
     @Nullable
     String getRecoveryStatus();
 
+    /**
+     * Equal on all coordinators for the life of a cluster, and different in a copy of it that was started on other
+     * addresses. Valid on the leader.
+     */
+    default String getIdentity() {
+        return "";
+    }
+
     /** The deterministic state that the log replicates. */
     interface StateMachine {
         void applyCommand(byte[] command);

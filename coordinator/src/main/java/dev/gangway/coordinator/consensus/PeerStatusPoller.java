@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -28,18 +30,21 @@ import org.jspecify.annotations.Nullable;
 /** Polls the status of the other replicas. Thread ownership: the supervisor's thread. */
 final class PeerStatusPoller implements AutoCloseable {
     private static final long STATUS_TIMEOUT_MS = 1500;
-    private static final long SNAPSHOT_TIMEOUT_MS = 5000;
+    private static final long TRANSFER_TIMEOUT_MS = 5000;
     private static final long STEADY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final Map<String, ManagedChannel> channels = new TreeMap<>();
     private final Map<String, PeerObservation> observations = new TreeMap<>();
     private final Set<String> pendingNodeIds = new HashSet<>();
+    private final Set<String> mismatchedNodeIds = new TreeSet<>();
+    private final ConsensusConfig config;
     private final Executor supervisorThread;
     private final Runnable onObservation;
     private long resetNs = System.nanoTime();
     private long lastPollNs = resetNs;
 
     PeerStatusPoller(ConsensusConfig config, Executor supervisorThread, Runnable onObservation) {
+        this.config = config;
         this.supervisorThread = supervisorThread;
         this.onObservation = onObservation;
         config.replicas().forEach((nodeId, address) -> {
@@ -107,7 +112,7 @@ final class PeerStatusPoller implements AutoCloseable {
         long requestNs = System.nanoTime();
         ClientCalls.asyncUnaryCall(
                 channel.newCall(RecoveryRpc.GET_STATUS, createOptions(STATUS_TIMEOUT_MS)),
-                nodeId,
+                new RecoveryRpc.Recipient(nodeId, config.replicas()),
                 new StreamObserver<>() {
                     @Override
                     public void onNext(ReplicaStatus status) {
@@ -126,6 +131,7 @@ final class PeerStatusPoller implements AutoCloseable {
 
     private void recordStatus(String nodeId, ReplicaStatus status, long requestNs) {
         pendingNodeIds.remove(nodeId);
+        mismatchedNodeIds.remove(nodeId);
         if (requestNs - resetNs < 0) {
             return;
         }
@@ -137,6 +143,11 @@ final class PeerStatusPoller implements AutoCloseable {
 
     private void recordFailure(String nodeId, ManagedChannel channel, Throwable error) {
         pendingNodeIds.remove(nodeId);
+        if (Status.fromThrowable(error).getCode() == Status.Code.NOT_FOUND) {
+            mismatchedNodeIds.add(nodeId);
+        } else {
+            mismatchedNodeIds.remove(nodeId);
+        }
         // The next request then opens a new connection, without gRPC's or TCP's backoff.
         channel.enterIdle();
         PeerObservation.Link link = Status.fromThrowable(error).getCode() == Status.Code.UNAVAILABLE
@@ -152,6 +163,11 @@ final class PeerStatusPoller implements AutoCloseable {
         return observations.values();
     }
 
+    /** Returns the replicas at whose address a node with another id or other coordinators answers. */
+    Set<String> getMismatchedNodeIds() {
+        return mismatchedNodeIds;
+    }
+
     /** Discards all observations, and the responses to requests that are outstanding. */
     void resetObservations() {
         resetNs = System.nanoTime();
@@ -159,14 +175,20 @@ final class PeerStatusPoller implements AutoCloseable {
     }
 
     byte[] fetchInitialSnapshot(String nodeId, GroupIdentity group) throws IOException {
+        return callReplica(nodeId, RecoveryRpc.GET_INITIAL_SNAPSHOT, group);
+    }
+
+    List<StoredLog> fetchStoredLogs(String nodeId) throws IOException {
+        return List.of(
+                callReplica(nodeId, RecoveryRpc.GET_STORED_LOGS, new RecoveryRpc.Recipient(nodeId, config.replicas())));
+    }
+
+    private <Q, R> R callReplica(String nodeId, MethodDescriptor<Q, R> method, Q request) throws IOException {
         try {
             return ClientCalls.blockingUnaryCall(
-                    Objects.requireNonNull(channels.get(nodeId)),
-                    RecoveryRpc.GET_INITIAL_SNAPSHOT,
-                    createOptions(SNAPSHOT_TIMEOUT_MS),
-                    group);
+                    Objects.requireNonNull(channels.get(nodeId)), method, createOptions(TRANSFER_TIMEOUT_MS), request);
         } catch (StatusRuntimeException e) {
-            throw new IOException("fetching the initial snapshot from " + nodeId + " failed: " + e.getMessage(), e);
+            throw new IOException(method.getBareMethodName() + " on " + nodeId + " failed: " + e.getMessage(), e);
         }
     }
 

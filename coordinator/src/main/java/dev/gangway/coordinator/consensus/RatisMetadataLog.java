@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.ratis.util.ExitUtils;
@@ -94,12 +95,26 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
     }
 
     @Override
-    public CompletableFuture<Void> forceRecovery() {
+    public String getIdentity() {
+        return Objects.requireNonNull(Objects.requireNonNull(relay).getIdentity(), "the replica has no group");
+    }
+
+    @Override
+    public CompletableFuture<Void> giveConsent(Consent consent) {
+        return callSupervisor(started -> started.giveConsent(consent));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> createBackup() {
+        return callSupervisor(ReplicaSupervisor::createBackup);
+    }
+
+    private <T> CompletableFuture<T> callSupervisor(Function<ReplicaSupervisor, CompletableFuture<T>> call) {
         ReplicaSupervisor started = supervisor;
         return started == null
                 ? CompletableFuture.failedFuture(
                         new AdminException(AdminError.Kind.UNAVAILABLE, "the coordinator is starting"))
-                : started.forceRecovery();
+                : call.apply(started);
     }
 
     /** Stops without writing anything, so the next start is the same as after a crash. */

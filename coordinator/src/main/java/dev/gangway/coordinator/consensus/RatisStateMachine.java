@@ -25,7 +25,6 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one incarnation's Ratis server to the {@link StateMachineRelay}, and stores its snapshots. */
@@ -38,9 +37,13 @@ final class RatisStateMachine extends BaseStateMachine {
     private final byte @Nullable [] initialSnapshot;
     private volatile @Nullable RaftStorage storage;
     private volatile @Nullable SegmentDirectorySync directorySync;
+    private volatile @Nullable CommitRecord commitRecord;
     private volatile @Nullable LeaderSession session;
     private volatile boolean voter;
     private boolean detached;
+
+    private final Object snapshotLock = new Object();
+    private @Nullable SnapshotFile newestSnapshot;
 
     /** {@code initialSnapshot} is null unless the replica is a founder of its group. */
     RatisStateMachine(StateMachineRelay relay, byte @Nullable [] initialSnapshot) {
@@ -61,6 +64,7 @@ final class RatisStateMachine extends BaseStateMachine {
             relay.restoreSnapshot(initialSnapshot);
         }
         Path groupDirectory = raftStorage.getStorageDir().getRoot().toPath();
+        commitRecord = new CommitRecord(groupDirectory);
         FileSync.syncTree(groupDirectory.resolve(".."));
         FileSync.syncPath(groupDirectory.resolve("../.."));
         getLifeCycle().startAndTransition(() -> {});
@@ -75,11 +79,25 @@ final class RatisStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString command = entry.getStateMachineLogEntry().getLogData();
+        recordCommit(TermIndex.valueOf(entry));
         if (!command.isEmpty()) {
             relayUnlessDetached(() -> relay.applyCommand(command.toByteArray()));
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Precedes every effect of the entry at {@code position}. A failure closes the Raft server. */
+    private void recordCommit(TermIndex position) {
+        try {
+            Objects.requireNonNull(commitRecord).writePosition(position.getTerm(), position.getIndex());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void syncCommitRecord() throws IOException {
+        Objects.requireNonNull(commitRecord).syncIfChanged();
     }
 
     /**
@@ -98,9 +116,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void close() throws IOException {
-        SegmentDirectorySync opened = directorySync;
-        if (opened != null) {
-            opened.close();
+        try (SegmentDirectorySync openSync = directorySync;
+                CommitRecord openRecord = commitRecord) {
+            // Closes whichever of them has been opened.
         }
     }
 
@@ -119,9 +137,20 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
         File file = snapshots.getSnapshotFile(position.getTerm(), position.getIndex());
-        ChecksummedFile.writePayload(file.toPath(), snapshot);
-        MD5FileUtil.saveMD5File(file, MD5FileUtil.computeMd5ForFile(file));
-        snapshots.loadLatestSnapshot();
+        synchronized (snapshotLock) {
+            newestSnapshot = new SnapshotFile(file, snapshot);
+            newestSnapshot.writeFile();
+            snapshots.loadLatestSnapshot();
+        }
+    }
+
+    /** Rewrites the snapshot that a leader sends to a new or lagging replica, if its file is damaged. */
+    void repairSnapshot() throws IOException {
+        synchronized (snapshotLock) {
+            if (newestSnapshot != null && newestSnapshot.repairFile()) {
+                snapshots.loadLatestSnapshot();
+            }
+        }
     }
 
     /** Ratis calls this before it publishes and acknowledges a received snapshot, which it does not sync itself. */
@@ -145,6 +174,10 @@ final class RatisStateMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(() -> {});
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
         byte[] snapshot = ChecksummedFile.readPayload(latest.getFile().getPath());
+        synchronized (snapshotLock) {
+            newestSnapshot = new SnapshotFile(latest.getFile().getPath().toFile(), snapshot);
+        }
+        recordCommit(latest.getTermIndex());
         relayUnlessDetached(() -> relay.restoreSnapshot(snapshot));
         setLastAppliedTermIndex(latest.getTermIndex());
     }

@@ -11,8 +11,11 @@ public interface RecoveryControl {
     String getRecoveryStatus();
 
     /**
-     * Lets the reachable coordinators continue without the others. Commits that only the others hold, or that a damaged
-     * replica held, are lost. Fails with an {@link AdminException} if there is a leader or no reachable majority.
+     * Applies {@code consent} to a recovery that begins within 30 s. Fails with an {@link AdminException} if there is a
+     * leader or no reachable majority.
      */
-    CompletableFuture<Void> forceRecovery();
+    CompletableFuture<Void> giveConsent(Consent consent);
+
+    /** Returns the content of a {@link MetadataBackup} file. Fails with an {@link AdminException} on a follower. */
+    CompletableFuture<byte[]> createBackup();
 }

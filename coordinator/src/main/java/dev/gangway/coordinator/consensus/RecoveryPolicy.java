@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>If a group has a leader, an unused incarnation joins it. The leader copies the log and then replaces the node's
  *       previous peer id by a configuration change.
  *   <li>If all replicas were unused at one instant, no earlier group can commit again. The replica with the most
- *       complete stored log then founds a group of those incarnations, with its whole log as the initial snapshot.
+ *       complete stored log then founds a group of those incarnations. Its initial snapshot is the {@link LogUnion} of
+ *       the logs that {@link LogSelection} admits.
  *   <li>If all replicas are reachable but there is no leader, each retires its incarnation, which leads to step 2.
  *       Retiring is always safe: it equals a crash and a restart.
  * </ol>
@@ -43,12 +46,16 @@ final class RecoveryPolicy {
     /** Ratis does not restart the appender of a joining peer that fails, and then adds that peer without one. */
     static final long STALLED_JOIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    static final String DATA_LOSS_ADVICE =
+            "restore the data directories or a backup, or run `cluster force-recovery --accept-data-loss`";
+
     sealed interface Decision {
         record Wait(String reason) implements Decision {}
 
         record Join(GroupIdentity group) implements Decision {}
 
-        record Found(long generation, List<String> founders) implements Decision {}
+        record Found(long generation, List<String> founders, LogSelection selection, boolean acceptsDataLoss)
+                implements Decision {}
 
         /** Fetch the initial snapshot from {@code sourceNodeId} and start as one of the group's founders. */
         record AcceptFounding(GroupIdentity group, String sourceNodeId) implements Decision {}
@@ -147,19 +154,18 @@ final class RecoveryPolicy {
         if (replicas.stream().anyMatch(status -> status.group() != null) || !haveCommonInstant(peers)) {
             return new Decision.Wait("waiting for a leader, or for every coordinator to report its stored log");
         }
-        List<String> damagedNodeIds = replicas.stream()
-                .filter(ReplicaStatus::damaged)
-                .map(ReplicaStatus::findNodeId)
-                .sorted()
-                .toList();
-        if (replicas.size() - damagedNodeIds.size() < config.countMajority() && !isForced(replicas)) {
-            return new Decision.Wait("the stored log is damaged on " + String.join(", ", damagedNodeIds)
-                    + "; restore a data directory, or force recovery to continue from the readable part");
+        LogSelection selection = LogSelection.selectLogs(config, replicas);
+        String obstacle = selection.findObstacle(collectConsents(replicas));
+        if (obstacle != null) {
+            return new Decision.Wait(obstacle);
         }
-        ReplicaStatus mostComplete = Collections.max(
-                replicas, Comparator.comparing(ReplicaStatus::position).thenComparing(ReplicaStatus::peerId));
-        if (!mostComplete.equals(self)) {
-            return new Decision.Wait("waiting for " + mostComplete.findNodeId() + ", which has the most complete log");
+        ReplicaStatus founder = Collections.max(
+                replicas,
+                Comparator.comparing((ReplicaStatus status) -> selection.findLastPosition(status.findNodeId()))
+                        .thenComparing(ReplicaStatus::peerId));
+        if (!founder.equals(self)) {
+            return new Decision.Wait(Objects.requireNonNullElse(
+                    founder.obstacle(), "waiting for " + founder.findNodeId() + ", which has the most complete log"));
         }
         long highestGeneration = replicas.stream()
                 .mapToLong(ReplicaStatus::highestGeneration)
@@ -168,7 +174,7 @@ final class RecoveryPolicy {
         List<String> founders =
                 new ArrayList<>(replicas.stream().map(ReplicaStatus::peerId).toList());
         findMissingNodeIds(replicas).forEach(nodeId -> founders.add(PeerIds.createPeerId(nodeId, "absent")));
-        return new Decision.Found(highestGeneration + 1, founders);
+        return new Decision.Found(highestGeneration + 1, founders, selection, isForced(replicas));
     }
 
     /** An incarnation that was unused at its first and its latest report was unused in between. */
@@ -202,7 +208,11 @@ final class RecoveryPolicy {
     }
 
     private static boolean isForced(List<ReplicaStatus> replicas) {
-        return replicas.stream().anyMatch(ReplicaStatus::forced);
+        return collectConsents(replicas).contains(Consent.DATA_LOSS);
+    }
+
+    private static Set<Consent> collectConsents(List<ReplicaStatus> replicas) {
+        return replicas.stream().flatMap(status -> status.consents().stream()).collect(Collectors.toSet());
     }
 
     private Decision describeMissingReplicas(List<ReplicaStatus> replicas) {

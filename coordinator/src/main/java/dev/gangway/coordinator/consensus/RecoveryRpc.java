@@ -2,11 +2,15 @@ package dev.gangway.coordinator.consensus;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.gangway.runtime.Address;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -16,27 +20,44 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC service that replicas use to find a group. It shares Ratis's port, and its name carries its version. */
 final class RecoveryRpc {
-    static final String SERVICE_NAME = "gangway.Recovery.v1";
+    static final String SERVICE_NAME = "gangway.Recovery.v2";
 
-    private static final ObjectMapper MAPPER = new CBORMapper();
+    static final ObjectMapper MAPPER = new CBORMapper();
 
-    /** The request is the node id that the caller expects at this address. */
-    static final MethodDescriptor<String, ReplicaStatus> GET_STATUS =
-            describeMethod("GetStatus", String.class, ReplicaStatus.class);
+    /** The node that the caller expects at an address, and the coordinators in the caller's configuration. */
+    record Recipient(String nodeId, Map<String, Address> coordinators) {}
+
+    static final MethodDescriptor<Recipient, ReplicaStatus> GET_STATUS =
+            describeMethod("GetStatus", Recipient.class, ReplicaStatus.class);
+
+    static final MethodDescriptor<Recipient, StoredLog[]> GET_STORED_LOGS =
+            describeMethod("GetStoredLogs", Recipient.class, StoredLog[].class);
 
     static final MethodDescriptor<GroupIdentity, byte[]> GET_INITIAL_SNAPSHOT =
             describeMethod("GetInitialSnapshot", GroupIdentity.class, byte[].class);
 
     private RecoveryRpc() {}
 
-    /** Each function returns null to refuse its request. */
+    /**
+     * Answers {@code NOT_FOUND} to a caller with another configuration, such as a coordinator of another cluster.
+     *
+     * @param getInitialSnapshot returns null to refuse its request
+     */
     static ServerServiceDefinition createService(
-            Function<String, @Nullable ReplicaStatus> getStatus,
+            ConsensusConfig config,
+            Supplier<ReplicaStatus> getStatus,
+            List<StoredLog> storedLogs,
             Function<GroupIdentity, byte @Nullable []> getInitialSnapshot) {
+        Recipient self = new Recipient(config.nodeId(), config.replicas());
         return ServerServiceDefinition.builder(SERVICE_NAME)
                 .addMethod(
                         GET_STATUS,
-                        ServerCalls.asyncUnaryCall((nodeId, caller) -> sendResponse(caller, getStatus.apply(nodeId))))
+                        ServerCalls.asyncUnaryCall((recipient, caller) ->
+                                sendResponse(caller, recipient.equals(self) ? getStatus.get() : null)))
+                .addMethod(
+                        GET_STORED_LOGS,
+                        ServerCalls.asyncUnaryCall((recipient, caller) -> sendResponse(
+                                caller, recipient.equals(self) ? storedLogs.toArray(StoredLog[]::new) : null)))
                 .addMethod(
                         GET_INITIAL_SNAPSHOT,
                         ServerCalls.asyncUnaryCall(

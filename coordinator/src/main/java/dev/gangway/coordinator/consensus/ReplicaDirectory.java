@@ -8,26 +8,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The data directory of one replica.
  *
- * <p>Layout: {@code generation} holds the format version and the highest generation used, and
- * {@code incarnations/ID/GROUP} is the Ratis storage of one incarnation. An earlier incarnation's storage is kept until
- * a later one is more complete.
+ * <table>
+ *   <caption>Layout</caption>
+ *   <tr><td>{@code generation}<td>the format version and the highest generation used
+ *   <tr><td>{@code incarnations/ID/cluster}<td>the {@link ClusterIdentity} of one incarnation
+ *   <tr><td>{@code incarnations/ID/GROUP}<td>its Ratis storage and {@link CommitRecord}, kept until a later one is more complete
+ *   <tr><td>{@code foreign/ID}<td>an incarnation that is not known to belong to this cluster; never read or deleted
+ * </table>
  */
 final class ReplicaDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
+
+    private static final String CLUSTER_FILE_NAME = "cluster";
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     private final Path generationFile;
     private final Path incarnationsDirectory;
@@ -46,9 +58,7 @@ final class ReplicaDirectory implements AutoCloseable {
                 LOG.warn("Taking the generation from the stored logs: {}", e.toString());
             }
         }
-        Files.createDirectories(
-                incarnationsDirectory,
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.createDirectories(incarnationsDirectory, OWNER_ONLY);
         FileSync.syncPath(directory.resolve(".."));
         lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lockChannel.tryLock() == null) {
@@ -57,33 +67,76 @@ final class ReplicaDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns the most complete stored log, and deletes the intact others. No incarnation may be running. */
-    StoredLog selectStoredLog() throws IOException {
+    /** Returns the stored logs, after deleting those that an intact one supersedes. No incarnation may be running. */
+    List<StoredLog> readStoredLogs() throws IOException {
         Map<Path, StoredLog> logs = new TreeMap<>();
         for (Path directory : listDirectory(incarnationsDirectory)) {
-            logs.put(directory, StoredLog.EMPTY);
-            for (Path groupDirectory : listDirectory(directory)) {
-                logs.put(directory, StoredLogReader.readLog(groupDirectory));
-                highestGeneration = Math.max(highestGeneration, GroupIdentity.parseGeneration(groupDirectory));
+            Optional<Path> groupDirectory =
+                    listDirectory(directory).stream().filter(Files::isDirectory).findFirst();
+            if (groupDirectory.isEmpty()) {
+                deleteIncarnation(directory);
+                continue;
             }
+            StoredLog log = StoredLogReader.readLog(groupDirectory.get(), readCluster(directory));
+            logs.put(directory, log);
+            highestGeneration = Math.max(highestGeneration, GroupIdentity.extractGeneration(log.groupId()));
+            // After a process crash, the log that replaces the others may be only in the page cache.
+            FileSync.syncTree(directory);
         }
-        Optional<Map.Entry<Path, StoredLog>> best = logs.entrySet().stream()
-                .max(Comparator.comparing(entry -> entry.getValue().position()));
-        if (best.isEmpty()) {
-            return StoredLog.EMPTY;
-        }
-        // After a process crash, the log that replaces the others may be only in the page cache.
-        FileSync.syncTree(best.get().getKey());
         FileSync.syncPath(incarnationsDirectory);
-        boolean damaged = false;
-        for (Map.Entry<Path, StoredLog> entry : logs.entrySet()) {
-            damaged |= entry.getValue().damaged();
-            if (!entry.equals(best.get()) && !entry.getValue().damaged()) {
-                deleteIncarnation(entry.getKey());
+        for (Path directory : List.copyOf(logs.keySet())) {
+            StoredLog log = Objects.requireNonNull(logs.remove(directory));
+            if (logs.values().stream().anyMatch(other -> supersedesLog(other, log))) {
+                deleteIncarnation(directory);
+            } else {
+                logs.put(directory, log);
             }
         }
-        StoredLog log = best.get().getValue();
-        return new StoredLog(log.position(), log.snapshot(), log.commands(), damaged);
+        return List.copyOf(logs.values());
+    }
+
+    private static boolean supersedesLog(StoredLog newer, StoredLog older) {
+        return newer.cluster() != null
+                && newer.cluster().equals(older.cluster())
+                && newer.snapshot() != null
+                && newer.lastPosition().compareTo(older.lastPosition()) >= 0
+                && newer.checkIntact()
+                && older.checkIntact();
+    }
+
+    private static @Nullable ClusterIdentity readCluster(Path incarnationDirectory) {
+        Path file = incarnationDirectory.resolve(CLUSTER_FILE_NAME);
+        try {
+            return RecoveryRpc.MAPPER.readValue(ChecksummedFile.readPayload(file), ClusterIdentity.class);
+        } catch (IOException e) {
+            if (Files.exists(file)) {
+                LOG.warn("Ignoring a damaged cluster identity: {}", e.toString());
+            }
+            return null;
+        }
+    }
+
+    private static void writeCluster(Path incarnationDirectory, ClusterIdentity cluster) throws IOException {
+        Files.createDirectories(incarnationDirectory);
+        ChecksummedFile.writePayload(
+                incarnationDirectory.resolve(CLUSTER_FILE_NAME), RecoveryRpc.MAPPER.writeValueAsBytes(cluster));
+    }
+
+    /** Stores {@code snapshot} as the only log, at the first position of a new group of {@code generation}. */
+    void importSnapshot(ClusterIdentity cluster, long generation, byte[] snapshot) throws IOException {
+        if (!readStoredLogs().isEmpty()) {
+            throw new IOException("dataDirectory=" + generationFile.getParent() + " already has a metadata log; move"
+                    + " that directory away to replace it");
+        }
+        UUID id = UUID.randomUUID();
+        Path directory = getIncarnationDirectory(id.toString());
+        recordGroup(id.toString(), generation, cluster);
+        UUID groupId = new UUID(generation, id.getLeastSignificantBits());
+        Path snapshotDirectory =
+                Files.createDirectories(directory.resolve(groupId.toString()).resolve("sm"));
+        ChecksummedFile.writePayload(
+                snapshotDirectory.resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 0)), snapshot);
+        FileSync.syncTree(incarnationsDirectory);
     }
 
     Path getIncarnationDirectory(String incarnationId) {
@@ -95,21 +148,34 @@ final class ReplicaDirectory implements AutoCloseable {
     }
 
     /** Precedes any vote in {@code generation}, so that a later group gets a greater one. */
-    void recordGeneration(long generation) throws IOException {
+    void recordGroup(String incarnationId, long generation, ClusterIdentity cluster) throws IOException {
         highestGeneration = Math.max(highestGeneration, generation);
         ChecksummedFile.writePayload(
                 generationFile,
                 ByteBuffer.allocate(Long.BYTES).putLong(highestGeneration).array());
+        writeCluster(getIncarnationDirectory(incarnationId), cluster);
     }
 
     /** The incarnation {@code incarnationId} must be a voter: its log then has every commit of the others. */
-    void deleteOtherIncarnations(String incarnationId) throws IOException {
+    void removeOtherIncarnations(String incarnationId, ClusterIdentity cluster) throws IOException {
         Path currentDirectory = getIncarnationDirectory(incarnationId);
         FileSync.syncPath(currentDirectory);
         FileSync.syncPath(incarnationsDirectory);
         for (Path directory : listDirectory(incarnationsDirectory)) {
-            if (!directory.equals(currentDirectory)) {
+            if (directory.equals(currentDirectory)) {
+                continue;
+            }
+            ClusterIdentity owner = readCluster(directory);
+            if (owner != null && owner.id().equals(cluster.id())) {
                 deleteIncarnation(directory);
+            } else {
+                Path foreignDirectory =
+                        Files.createDirectories(incarnationsDirectory.resolveSibling("foreign"), OWNER_ONLY);
+                LOG.warn("Moving {} to {}: it is of {}, not of {}", directory, foreignDirectory, owner, cluster);
+                Files.move(
+                        directory,
+                        foreignDirectory.resolve(UUID.randomUUID().toString()),
+                        StandardCopyOption.ATOMIC_MOVE);
             }
         }
     }

@@ -1,15 +1,18 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one replica tells the others about itself.
  *
  * @param group the only group in which {@code peerId} will ever take part; null while it has not chosen one
- * @param position of the stored log while {@code group} is null, and then of the running one
+ * @param position of the running log; empty until there is one
  * @param highestGeneration of any group that this data directory has been used for
- * @param damaged whether a checksum failed, so that {@code position} may be less than what was acknowledged
- * @param forced whether the operator has allowed recovery without the unreachable replicas
+ * @param storedLogs those of earlier incarnations
+ * @param consents that the operator has given to this replica; they apply to all
+ * @param obstacle why this replica could not found a group from the stored logs
  */
 record ReplicaStatus(
         String peerId,
@@ -17,8 +20,9 @@ record ReplicaStatus(
         Role role,
         LogPosition position,
         long highestGeneration,
-        boolean damaged,
-        boolean forced) {
+        List<StoredLog.Summary> storedLogs,
+        Set<Consent> consents,
+        @Nullable String obstacle) {
     enum Role {
         /** Has not applied a configuration that names it. */
         RECOVERING,

@@ -4,12 +4,13 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +25,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private static final long POLL_INTERVAL_MS = 100;
     private static final long RESTART_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** An override that has not taken effect by then must not apply to a later, unrelated outage. */
-    private static final long FORCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+    /** A consent that has not taken effect by then must not apply to a later, unrelated outage. */
+    private static final long CONSENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final ConsensusConfig config;
     private final ReplicaDirectory store;
@@ -33,24 +34,25 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, task -> new Thread(task, "consensus-supervisor"), new ThreadPoolExecutor.DiscardPolicy());
     private final PeerStatusPoller monitor;
-    private final AtomicBoolean forced = new AtomicBoolean();
-    private long forcedNs;
+    private final Set<Consent> consents = new CopyOnWriteArraySet<>();
+    private long consentNs;
     private @Nullable Running running;
     private ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
     private long restartNs;
     private volatile @Nullable String recoveryStatus = "starting";
     private volatile List<String> healthyReplicas = List.of();
 
-    private record Running(Incarnation incarnation, RecoveryPolicy policy, VoterMaintenance maintenance) {}
+    private record Running(
+            Incarnation incarnation, RecoveryPolicy policy, LogRecovery recovery, VoterMaintenance maintenance) {}
 
     /** Binds the consensus port. */
     ReplicaSupervisor(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay) throws IOException {
         this.config = config;
         this.store = store;
         this.relay = relay;
-        Incarnation first = new Incarnation(config, store, relay, forced);
+        Incarnation first = new Incarnation(config, store, relay, consents);
         monitor = new PeerStatusPoller(config, thread, this::superviseReplica);
-        running = new Running(first, new RecoveryPolicy(config), new VoterMaintenance(first, monitor));
+        running = superviseIncarnation(first);
         var unused = thread.scheduleWithFixedDelay(
                 () -> {
                     monitor.pollPeersIfDue(role);
@@ -61,6 +63,14 @@ final class ReplicaSupervisor implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    private Running superviseIncarnation(Incarnation incarnation) {
+        return new Running(
+                incarnation,
+                new RecoveryPolicy(config),
+                new LogRecovery(config, incarnation, monitor),
+                new VoterMaintenance(incarnation, monitor));
+    }
+
     private void superviseReplica() {
         if (thread.isShutdown()) {
             return;
@@ -68,8 +78,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         try {
             if (running == null && System.nanoTime() - restartNs >= 0) {
                 monitor.resetObservations();
-                Incarnation next = new Incarnation(config, store, relay, forced);
-                running = new Running(next, new RecoveryPolicy(config), new VoterMaintenance(next, monitor));
+                Incarnation next = new Incarnation(config, store, relay, consents);
+                running = superviseIncarnation(next);
             }
             if (running != null) {
                 advanceIncarnation(running);
@@ -86,8 +96,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (incarnation.hasFailed()) {
             throw new IOException("the Raft server has closed itself; check the disk of " + config.dataDirectory());
         }
-        if (hasLeader(incarnation) || System.nanoTime() - forcedNs > FORCE_TIMEOUT_NS) {
-            forced.set(false);
+        if (hasLeader(incarnation) || System.nanoTime() - consentNs > CONSENT_TIMEOUT_NS) {
+            consents.clear();
         }
         ReplicaStatus self = incarnation.getStatus();
         role = self.role();
@@ -100,22 +110,29 @@ final class ReplicaSupervisor implements AutoCloseable {
         } else if (decision instanceof RecoveryPolicy.Decision.AcceptFounding accept) {
             incarnation.acceptFounding(accept.group(), monitor, accept.sourceNodeId());
         } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
-            // A forced recovery may not know the highest generation. The clock orders it after a missing replica's.
-            long generation = Math.max(found.generation(), System.currentTimeMillis());
-            LOG.info("Continuing the metadata log from {} as generation={}", self.position(), generation);
-            incarnation.foundGroup(
-                    new GroupIdentity(generation, UUID.randomUUID().getLeastSignificantBits(), found.founders()));
+            current.recovery().foundGroup(found);
+            String obstacle = incarnation.getStatus().obstacle();
+            if (obstacle != null) {
+                publishRecoveryStatus(obstacle);
+            }
         } else if (self.role() == ReplicaStatus.Role.RECOVERING) {
-            publishRecoveryStatus(((RecoveryPolicy.Decision.Wait) decision).reason());
+            publishRecoveryStatus(((RecoveryPolicy.Decision.Wait) decision).reason() + describeMismatchedPeers());
         } else {
             actAsVoter(current, self);
         }
     }
 
+    private String describeMismatchedPeers() {
+        return monitor.getMismatchedNodeIds().isEmpty()
+                ? ""
+                : " (the node file at the address of " + String.join(", ", monitor.getMismatchedNodeIds())
+                        + " has another id or other coordinators than this one)";
+    }
+
     private void actAsVoter(Running current, ReplicaStatus self) throws IOException {
         if (recoveryStatus != null) {
             LOG.info("The metadata replica is a voter at {}", self.position());
-            current.incarnation().deleteEarlierIncarnations();
+            current.incarnation().removeEarlierIncarnations();
             recoveryStatus = null;
         }
         healthyReplicas = Stream.concat(Stream.of(self), current.maintenance().findHealthyPeers(self).stream())
@@ -180,11 +197,28 @@ final class ReplicaSupervisor implements AutoCloseable {
         });
     }
 
-    CompletableFuture<Void> forceRecovery() {
-        return CompletableFuture.runAsync(this::checkAndForceRecovery, thread);
+    CompletableFuture<byte[]> createBackup() {
+        return CompletableFuture.supplyAsync(this::encodeBackup, thread);
     }
 
-    private void checkAndForceRecovery() {
+    /** The incarnation cannot change meanwhile, so the snapshot is a committed state of its group. */
+    private byte[] encodeBackup() {
+        ReplicaStatus self = running == null ? null : running.incarnation().getStatus();
+        if (self == null || self.role() != ReplicaStatus.Role.LEADER) {
+            throw new AdminException(AdminError.Kind.NOT_LEADER, "coordinator " + config.nodeId() + " is not active");
+        }
+        try {
+            return MetadataBackup.encodeBackup(Objects.requireNonNull(self.group()), relay.takeSnapshot());
+        } catch (IOException e) {
+            throw new AdminException(AdminError.Kind.UNAVAILABLE, "the backup failed: " + e.getMessage());
+        }
+    }
+
+    CompletableFuture<Void> giveConsent(Consent consent) {
+        return CompletableFuture.runAsync(() -> checkAndRecordConsent(consent), thread);
+    }
+
+    private void checkAndRecordConsent(Consent consent) {
         if (running != null && hasLeader(running.incarnation())) {
             throw new AdminException(AdminError.Kind.CONFLICT, "the coordinators have a leader and need no recovery");
         }
@@ -196,9 +230,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                             + config.replicas().size() + " coordinators, but reachableCount=" + reachableCount
                             + "; start more, with empty data directories if theirs are lost");
         }
-        LOG.warn("The operator has forced recovery with reachableCount={} coordinators", reachableCount);
-        forcedNs = System.nanoTime();
-        forced.set(true);
+        LOG.warn("The operator has accepted {} with reachableCount={} coordinators", consent, reachableCount);
+        consentNs = System.nanoTime();
+        consents.add(consent);
     }
 
     @Override

@@ -23,6 +23,9 @@ final class StateMachineRelay {
     /** Event loop only: the session in which the state machine believes that it leads. */
     private @Nullable LeaderSession announcedSession;
 
+    /** Event loop only: the cluster id of the group whose state the state machine has. */
+    private @Nullable String identity;
+
     private volatile boolean closed;
 
     /** Runs on the event loop, before {@code stateMachine} has applied anything. */
@@ -30,6 +33,15 @@ final class StateMachineRelay {
         this.loop = loop;
         this.stateMachine = stateMachine;
         emptySnapshot = stateMachine.takeSnapshot();
+    }
+
+    void setIdentity(String clusterId) {
+        runOnLoop(() -> identity = clusterId);
+    }
+
+    @Nullable
+    String getIdentity() {
+        return identity;
     }
 
     void applyCommand(byte[] command) {
@@ -55,7 +67,7 @@ final class StateMachineRelay {
     }
 
     /** Returns the state at the end of {@code log}. */
-    byte[] replayLog(StoredLog log) throws IOException {
+    byte[] replayLog(LogUnion log) throws IOException {
         restoreSnapshot(log.snapshot() == null ? emptySnapshot : log.snapshot());
         log.commands().forEach(this::applyCommand);
         return takeSnapshot();

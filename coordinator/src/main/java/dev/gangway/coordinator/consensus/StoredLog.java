@@ -1,16 +1,56 @@
 package dev.gangway.coordinator.consensus;
 
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log of an earlier incarnation, read without starting Ratis on it. Its last commands may be uncommitted.
+ * The intact parts of the log of an earlier incarnation, read without starting Ratis on it.
  *
- * @param position {@link LogPosition#EMPTY} unless the group had a leader
- * @param snapshot null if {@code position} is empty
- * @param commands those after {@code snapshot}
- * @param damaged whether more was stored than can be read
+ * @param cluster null if its file is damaged, or the data directory had a format version below 3
+ * @param snapshot the newest intact one
+ * @param entries those after {@code snapshot}, in index order. Damage leaves gaps, and the last may be uncommitted
+ * @param lastPosition of the newest entry or snapshot that was found
+ * @param recordedCommit null if its file is damaged, or the data directory had a format version below 3
  */
-record StoredLog(LogPosition position, byte @Nullable [] snapshot, List<byte[]> commands, boolean damaged) {
-    static final StoredLog EMPTY = new StoredLog(LogPosition.EMPTY, null, List.of(), false);
+record StoredLog(
+        UUID groupId,
+        @Nullable ClusterIdentity cluster,
+        @Nullable Entry snapshot,
+        List<Entry> entries,
+        LogPosition lastPosition,
+        @Nullable LogPosition recordedCommit) {
+    /** A snapshot, or a log entry. The {@code content} of an entry without a command is empty. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Entry(long term, long index, byte[] content) {}
+
+    /**
+     * What other replicas need to know of a stored log.
+     *
+     * @param requiredPosition a recovery that does not reach it may lose a commit
+     * @param witness whether a commit of this replica is either readable or covered by {@code requiredPosition}
+     */
+    record Summary(
+            UUID groupId,
+            @Nullable ClusterIdentity cluster,
+            LogPosition lastPosition,
+            LogPosition requiredPosition,
+            boolean witness) {}
+
+    /** Whether this log can be read to its end without another replica. */
+    boolean checkIntact() {
+        LogPosition readable = LogUnion.mergeLogs(List.of(this)).position();
+        return readable.compareTo(lastPosition) >= 0 && readable.compareTo(findRequiredPosition()) >= 0;
+    }
+
+    Summary createSummary() {
+        boolean recordsCommit = recordedCommit != null && !recordedCommit.equals(LogPosition.EMPTY);
+        boolean witness = recordsCommit || (snapshot != null && checkIntact());
+        return new Summary(groupId, cluster, lastPosition, findRequiredPosition(), witness);
+    }
+
+    /** Without a record, every entry may have been committed. */
+    private LogPosition findRequiredPosition() {
+        return recordedCommit == null ? lastPosition : recordedCommit;
+    }
 }

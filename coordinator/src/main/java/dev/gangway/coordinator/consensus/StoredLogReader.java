@@ -2,143 +2,169 @@ package dev.gangway.coordinator.consensus;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the newest snapshot in a Ratis group directory, and the entries that continue it. */
+/**
+ * Reads everything that is intact in a Ratis group directory. Ratis's own reader stops at the first invalid byte. This
+ * one continues at the next valid entry, and leaves it to {@link LogUnion} whether a gap is damage or a torn write.
+ */
 final class StoredLogReader {
     private static final Logger LOG = LoggerFactory.getLogger(StoredLogReader.class);
-    private static final int SECTOR_BYTES = 512;
+
+    /** Every serialized entry begins with this tag of its term. */
+    private static final byte TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
     private final Path groupDirectory;
-    private final List<byte[]> commands = new ArrayList<>();
-    private byte @Nullable [] snapshot;
-    private TermIndex lastEntry = TermIndex.valueOf(0, 0);
-    private int segmentOffset;
+    private final NavigableMap<Long, StoredLog.Entry> entriesByIndex = new TreeMap<>();
+    private StoredLog.@Nullable Entry snapshot;
+    /** From its file name, so it is known even if the content is damaged. */
+    private TermIndex newestSnapshot = TermIndex.valueOf(0, 0);
 
     private StoredLogReader(Path groupDirectory) {
         this.groupDirectory = groupDirectory;
     }
 
-    static StoredLog readLog(Path groupDirectory) {
+    static StoredLog readLog(Path groupDirectory, @Nullable ClusterIdentity cluster) throws IOException {
         StoredLogReader reader = new StoredLogReader(groupDirectory);
-        boolean damaged = false;
-        try {
-            reader.readSnapshot();
-            reader.readSegments();
-        } catch (IOException | UncheckedIOException e) {
-            LOG.warn("The metadata log in {} is damaged after {}: {}", groupDirectory, reader.lastEntry, e.toString());
-            damaged = true;
+        reader.readSnapshot();
+        for (Path path : ReplicaDirectory.listDirectory(groupDirectory.resolve("current"))) {
+            if (LogSegmentPath.matchLogSegment(path) != null) {
+                reader.readSegment(path);
+            }
         }
-        if (reader.lastEntry.getTerm() == 0) {
-            return new StoredLog(LogPosition.EMPTY, null, List.of(), damaged);
+        UUID groupId = UUID.fromString(groupDirectory.toFile().getName());
+        List<StoredLog.Entry> entries = reader.listCurrentEntries();
+        LogPosition lastPosition =
+                LogPosition.createInGroup(groupId, reader.newestSnapshot.getTerm(), reader.newestSnapshot.getIndex());
+        if (!entries.isEmpty()) {
+            StoredLog.Entry last = entries.get(entries.size() - 1);
+            lastPosition = Collections.max(
+                    List.of(lastPosition, LogPosition.createInGroup(groupId, last.term(), last.index())));
         }
-        LogPosition position = new LogPosition(
-                GroupIdentity.parseGeneration(groupDirectory), reader.lastEntry.getTerm(), reader.lastEntry.getIndex());
-        return new StoredLog(position, reader.snapshot, reader.commands, damaged);
+        TermIndex commit = CommitRecord.readPosition(groupDirectory);
+        return new StoredLog(
+                groupId,
+                cluster,
+                reader.snapshot,
+                entries,
+                lastPosition,
+                commit == null ? null : LogPosition.createInGroup(groupId, commit.getTerm(), commit.getIndex()));
     }
 
     private void readSnapshot() throws IOException {
-        Optional<File> newest = ReplicaDirectory.listDirectory(groupDirectory.resolve("sm")).stream()
+        List<File> newestFirst = ReplicaDirectory.listDirectory(groupDirectory.resolve("sm")).stream()
                 .map(Path::toFile)
                 .filter(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
                         .matcher(file.getName())
                         .matches())
-                .max(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile));
-        if (newest.isPresent()) {
-            snapshot = ChecksummedFile.readPayload(newest.get().toPath());
-            lastEntry = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(newest.get());
-        }
-    }
-
-    private void readSegments() throws IOException {
-        List<LogSegmentPath> segments = ReplicaDirectory.listDirectory(groupDirectory.resolve("current")).stream()
-                .filter(path -> path.toFile().length() > 0)
-                .map(LogSegmentPath::matchLogSegment)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+                .sorted(Comparator.comparing(SimpleStateMachineStorage::getTermIndexFromSnapshotFile)
+                        .reversed())
                 .toList();
-        for (LogSegmentPath segment : segments) {
-            segmentOffset = SegmentedRaftLogFormat.getHeaderLength();
+        for (File file : newestFirst) {
+            TermIndex position = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file);
+            newestSnapshot = Collections.max(List.of(newestSnapshot, position));
             try {
-                LogSegment.readSegmentFile(
-                        segment.getPath().toFile(),
-                        segment.getStartEnd(),
-                        RatisSettings.MAX_ENTRY_SIZE,
-                        RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION,
-                        null,
-                        this::addEntry);
+                snapshot = new StoredLog.Entry(
+                        position.getTerm(), position.getIndex(), ChecksummedFile.readPayload(file.toPath()));
+                return;
             } catch (IOException e) {
-                boolean isLastSegment = segment.equals(segments.get(segments.size() - 1));
-                if (!isLastSegment || !isTornWrite(Files.readAllBytes(segment.getPath()), segmentOffset)) {
-                    throw e;
-                }
+                LOG.warn("Skipping a damaged metadata snapshot: {}", e.toString());
             }
         }
     }
 
-    private void addEntry(LogEntryProto entry) {
-        segmentOffset += countStoredBytes(entry.getSerializedSize());
-        if (entry.getIndex() <= lastEntry.getIndex()) {
+    /** Segments are preallocated with zeros. */
+    private void readSegment(Path path) {
+        byte[] segment;
+        try {
+            segment = Files.readAllBytes(path);
+        } catch (IOException e) {
+            LOG.warn("Skipping an unreadable segment of the metadata log: {}", e.toString());
             return;
         }
-        // A lower term marks an uncommitted suffix that an installed snapshot has superseded.
-        if (entry.getTerm() < lastEntry.getTerm()) {
-            return;
+        int invalidByteCount = 0;
+        for (int offset = SegmentedRaftLogFormat.getHeaderLength(); offset < segment.length; ) {
+            int entryBytes = segment[offset] == 0 ? 0 : readEntry(segment, offset);
+            invalidByteCount += entryBytes == 0 && segment[offset] != 0 ? 1 : 0;
+            offset += Math.max(1, entryBytes);
         }
-        if (snapshot == null || entry.getIndex() != lastEntry.getIndex() + 1) {
-            throw new UncheckedIOException(
-                    new IOException("entries before index=" + entry.getIndex() + " are missing"));
-        }
-        lastEntry = TermIndex.valueOf(entry);
-        ByteString command = entry.getStateMachineLogEntry().getLogData();
-        if (!command.isEmpty()) {
-            commands.add(command.toByteArray());
+        if (invalidByteCount > 0) {
+            LOG.warn("Skipping invalidByteCount={} bytes of a torn write or of damage in {}", invalidByteCount, path);
         }
     }
 
     /**
-     * Segments are preallocated with zeros. So an entry that a power loss interrupted, and that was therefore never
-     * acknowledged, has a sector in which all of its bytes are still zero.
+     * Returns the stored size of the entry at {@code offset}, or 0 if there is no valid one. Ratis stores an entry as
+     * its length (varint), the entry and a CRC-32C of both.
      */
-    private static boolean isTornWrite(byte[] segment, int entryOffset) throws IOException {
-        if (entryOffset >= segment.length) {
-            return false;
+    private int readEntry(byte[] segment, int offset) {
+        CodedInputStream input = CodedInputStream.newInstance(segment, offset, segment.length - offset);
+        int length;
+        try {
+            length = input.readRawVarint32();
+        } catch (IOException e) {
+            return 0;
         }
-        int entryBytes = CodedInputStream.newInstance(segment, entryOffset, segment.length - entryOffset)
-                .readRawVarint32();
-        long entryEnd = Math.min(segment.length, (long) entryOffset + countStoredBytes(entryBytes));
-        for (int start = entryOffset; start < entryEnd; start += SECTOR_BYTES - start % SECTOR_BYTES) {
-            int sectorEnd = Math.min(segment.length, start + SECTOR_BYTES - start % SECTOR_BYTES);
-            if (IntStream.range(start, sectorEnd).allMatch(offset -> segment[offset] == 0)) {
-                return true;
-            }
+        int start = offset + input.getTotalBytesRead();
+        if (length <= 0 || length > segment.length - Integer.BYTES - start || segment[start] != TERM_TAG) {
+            return 0;
         }
-        return false;
+        CRC32C checksum = new CRC32C();
+        checksum.update(segment, offset, start + length - offset);
+        if ((int) checksum.getValue() != ByteBuffer.wrap(segment).getInt(start + length)) {
+            return 0;
+        }
+        try {
+            addEntry(LogEntryProto.parser().parseFrom(segment, start, length));
+        } catch (InvalidProtocolBufferException e) {
+            return 0;
+        }
+        return start + length + Integer.BYTES - offset;
     }
 
-    /** Ratis stores an entry as its length (varint), the entry and a checksum. */
-    private static int countStoredBytes(int entryBytes) {
-        return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes + Integer.BYTES;
+    /** A power loss can restore a segment that a later leader had replaced. */
+    private void addEntry(LogEntryProto entry) {
+        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        entriesByIndex.merge(
+                entry.getIndex(),
+                new StoredLog.Entry(entry.getTerm(), entry.getIndex(), command),
+                (first, second) -> first.term() >= second.term() ? first : second);
+    }
+
+    /** Omits the entries that the intact snapshot covers, and uncommitted ones that a later leader has superseded. */
+    private List<StoredLog.Entry> listCurrentEntries() {
+        // Unless the log leads to the newest snapshot, that one may have been installed over a diverged log.
+        StoredLog.Entry entryAtSnapshot = entriesByIndex.get(newestSnapshot.getIndex());
+        boolean leadsToSnapshot = entryAtSnapshot != null && entryAtSnapshot.term() == newestSnapshot.getTerm();
+        long coveredIndex = leadsToSnapshot ? (snapshot == null ? 0 : snapshot.index()) : newestSnapshot.getIndex();
+        long term = leadsToSnapshot ? 0 : newestSnapshot.getTerm();
+        List<StoredLog.Entry> entries = new ArrayList<>();
+        for (StoredLog.Entry entry : entriesByIndex.tailMap(coveredIndex, false).values()) {
+            if (entry.term() >= term) {
+                term = entry.term();
+                entries.add(entry);
+            }
+        }
+        return entries;
     }
 }

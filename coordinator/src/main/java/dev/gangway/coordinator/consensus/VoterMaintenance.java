@@ -33,6 +33,7 @@ final class VoterMaintenance {
      */
     private static final long ADMISSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final long STORAGE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_HEALTHY_LAG_ENTRIES = 1000;
     private static final Comparator<ReplicaStatus> BY_COMPLETENESS =
@@ -43,6 +44,7 @@ final class VoterMaintenance {
     private final Set<String> interruptedNodeIds = new HashSet<>();
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
     private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
+    private long lastStorageNs = System.nanoTime();
     private int admissionCount;
     private @Nullable String lastCandidate;
     private @Nullable Long leaderClosedNs;
@@ -55,12 +57,24 @@ final class VoterMaintenance {
 
     void runMaintenance(ReplicaStatus self) throws IOException {
         reconnectReturnedPeers();
+        maintainStorage(self);
         if (self.role() != ReplicaStatus.Role.LEADER) {
             replaceClosedLeader(self);
         } else if (incarnation.maintainSession() > COMMIT_STALL_TIMEOUT_NS) {
             transferLeadership(self);
         } else {
             admitIncarnation(self);
+        }
+    }
+
+    private void maintainStorage(ReplicaStatus self) throws IOException {
+        if (System.nanoTime() - lastStorageNs < STORAGE_INTERVAL_NS) {
+            return;
+        }
+        lastStorageNs = System.nanoTime();
+        incarnation.syncCommitRecord();
+        if (findRespondingMembers(self).count() > findHealthyPeers(self).size()) {
+            incarnation.repairSnapshot();
         }
     }
 
@@ -105,6 +119,7 @@ final class VoterMaintenance {
             return;
         }
         if (mayStartChange()) {
+            incarnation.repairSnapshot();
             // Rotates, so that a candidate that cannot catch up does not block another.
             lastCandidate = candidates.get(Math.floorMod(admissionCount++, candidates.size()));
             trackChange(incarnation.replaceVoter(lastCandidate));

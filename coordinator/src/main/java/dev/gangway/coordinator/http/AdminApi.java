@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.http;
 
+import dev.gangway.coordinator.consensus.Consent;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -54,7 +55,9 @@ final class AdminApi {
             case UNDRAIN_NODE -> service.undrainNode(decoder.decodeRequest(AdminRequest.ChangeNode.class));
             case REMOVE_NODE -> service.removeNode(decoder.decodeRequest(AdminRequest.ChangeNode.class));
             case ABANDON_REPLICAS -> service.abandonReplicas(decoder.decodeRequest(AdminRequest.ChangeNode.class));
-            case FORCE_RECOVERY -> recovery.forceRecovery();
+            case CREATE_BACKUP -> recovery.createBackup();
+            case ACCEPT_COORDINATORS -> recovery.giveConsent(Consent.COORDINATOR_CHANGE);
+            case FORCE_RECOVERY -> recovery.giveConsent(Consent.DATA_LOSS);
         };
     }
 }

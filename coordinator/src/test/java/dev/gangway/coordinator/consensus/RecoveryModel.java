@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -46,6 +48,7 @@ final class RecoveryModel {
         final List<Disk> earlierDisks = new ArrayList<>(List.of(new Disk(EMPTY_LOG, 0)));
         final Map<String, PeerObservation> observations = new TreeMap<>();
         final Map<String, Response> responsesInFlight = new TreeMap<>();
+        Set<Consent> consents = Set.of();
         Log storedLog = EMPTY_LOG;
         long highestGeneration;
         String peerId;
@@ -94,10 +97,23 @@ final class RecoveryModel {
                     peerId,
                     group,
                     role,
-                    (group == null ? storedLog : runningLog).position(),
+                    group == null ? LogPosition.EMPTY : runningLog.position(),
                     highestGeneration,
-                    false,
-                    false);
+                    summarizeStoredLog(),
+                    consents,
+                    null);
+        }
+
+        List<StoredLog.Summary> summarizeStoredLog() {
+            LogPosition position = storedLog.position();
+            return position.equals(LogPosition.EMPTY)
+                    ? List.of()
+                    : List.of(new StoredLog.Summary(
+                            new UUID(position.generation(), 0), createCluster(), position, position, true));
+        }
+
+        ClusterIdentity createCluster() {
+            return new ClusterIdentity("cluster", config.replicas());
         }
     }
 
@@ -174,7 +190,8 @@ final class RecoveryModel {
         } else if (decision instanceof RecoveryPolicy.Decision.Join join) {
             node.enterGroup(join.group(), List.of());
         } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
-            GroupIdentity identity = new GroupIdentity(found.generation(), nextId++, found.founders());
+            GroupIdentity identity =
+                    new GroupIdentity(found.generation(), nextId++, found.founders(), node.createCluster());
             groups.put(identity, new Group(found.founders(), node.storedLog.values()));
             node.enterGroup(identity, node.storedLog.values());
         } else if (decision instanceof RecoveryPolicy.Decision.AcceptFounding accept) {
@@ -245,6 +262,14 @@ final class RecoveryModel {
 
     private static int indexOfNode(List<String> voters, Node node) {
         return voters.stream().map(PeerIds::getNodeId).toList().indexOf(node.config.nodeId());
+    }
+
+    /** Does what an operator must do once a majority has no log, because it lost its disks or never received an entry. */
+    void acceptDataLossIfMajorityIsEmpty() {
+        long emptyCount = nodes.stream()
+                .filter(node -> node.group == null && node.storedLog.equals(EMPTY_LOG))
+                .count();
+        nodes.get(0).consents = emptyCount >= majority ? Set.of(Consent.DATA_LOSS) : Set.of();
     }
 
     int countCommits() {

@@ -6,6 +6,7 @@ import dev.gangway.runtime.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +36,14 @@ class RecoveryPolicyTest {
 
     private static ReplicaStatus createStatus(String peerId, ReplicaStatus.Role role, long index) {
         return new ReplicaStatus(
-                peerId, new GroupIdentity(1, 1, List.of()), role, new LogPosition(1, 1, index), 1, false, false);
+                peerId,
+                new GroupIdentity(1, 1, List.of(), new ClusterIdentity("cluster", Map.of())),
+                role,
+                new LogPosition(1, 1, index),
+                1,
+                List.of(),
+                Set.of(),
+                null);
     }
 
     @ParameterizedTest
@@ -51,6 +59,7 @@ class RecoveryPolicyTest {
                 for (int round = 0;
                         round < 100 && !(model.areAllVoters() && model.countCommits() > commitCount);
                         round++) {
+                    model.acceptDataLossIfMajorityIsEmpty();
                     model.runSteps(200, false);
                 }
                 assertThat(model.areAllVoters()).isTrue();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -84,17 +85,19 @@ final class TestCluster implements AutoCloseable {
                 ReplicaStatus.Role.RECOVERING,
                 LogPosition.EMPTY,
                 0,
-                false,
-                false);
+                List.of(),
+                Set.of(),
+                null);
         AtomicInteger requestCount = new AtomicInteger();
         Address address = addresses.get(nodeId);
         Server server = NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
                 .addService(RecoveryRpc.createService(
-                        requestedId -> {
-                            requestCount.incrementAndGet();
-                            return status;
-                        },
-                        group -> null))
+                        createConfig(nodeId),
+                                () -> {
+                                    requestCount.incrementAndGet();
+                                    return status;
+                                },
+                        List.of(), group -> null))
                 .build()
                 .start();
         try {
@@ -127,12 +130,41 @@ final class TestCluster implements AutoCloseable {
     }
 
     void saveDisk(String nodeId) throws IOException {
-        Path source = getDataDirectory(nodeId);
+        copyDirectory(getDataDirectory(nodeId), directory.resolve(nodeId + ".saved"));
+    }
+
+    /** Replaces the data directory of {@code nodeId} with a copy of the one in {@code source}. */
+    void copyDisk(String nodeId, TestCluster source) throws IOException {
+        eraseDisk(nodeId);
+        Files.createDirectories(directory);
+        copyDirectory(source.getDataDirectory(nodeId), getDataDirectory(nodeId));
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, directory.resolve(nodeId + ".saved").resolve(source.relativize(path)));
+                Files.copy(path, target.resolve(source.relativize(path)));
             }
         }
+    }
+
+    /** Returns the files of {@code nodeId} whose name starts with {@code prefix}, apart from digests. */
+    List<Path> listFiles(String nodeId, String prefix) throws IOException {
+        try (Stream<Path> paths = Files.walk(getDataDirectory(nodeId))) {
+            return paths.filter(path -> path.getFileName().toString().startsWith(prefix)
+                            && !path.toString().endsWith(".md5"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Adds or moves a replica in the configuration of those that start afterwards. */
+    void assignAddress(String nodeId, Address address) {
+        addresses.put(nodeId, address);
+    }
+
+    void setCommittedCount(int count) {
+        committedCount = count;
     }
 
     void restoreDisk(String nodeId) throws IOException {
@@ -186,8 +218,12 @@ final class TestCluster implements AutoCloseable {
 
     /** Waits until {@code nodeId} reports that it needs {@code missingNodeId}, and checks that no leader appears. */
     void assertBlockedOn(String nodeId, String missingNodeId) {
+        assertWaiting(nodeId, "waiting for " + missingNodeId + ":");
+    }
+
+    void assertWaiting(String nodeId, String expectedReason) {
         createWait().during(Duration.ofMillis(1200)).untilAsserted(() -> {
-            assertThat(getReplica(nodeId).getLog().getRecoveryStatus()).contains("waiting for " + missingNodeId + ":");
+            assertThat(getReplica(nodeId).getLog().getRecoveryStatus()).contains(expectedReason);
             assertThat(findLeader()).isEmpty();
         });
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +61,16 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
     void proposeUpTo(int endValue) {
         loop.executeTask(() -> {
             for (long value = values.size(); leading && value < endValue; value++) {
-                log.appendCommand(ByteBuffer.allocate(200).putLong(value).array());
+                log.appendCommand(encodeCommand(value));
             }
         });
+    }
+
+    /** The padding is not zero, so that every zeroed block damages a command. */
+    private static byte[] encodeCommand(long value) {
+        byte[] command = new byte[200];
+        Arrays.fill(command, (byte) 'x');
+        return ByteBuffer.wrap(command).putLong(value).array();
     }
 
     /** If this replica leads, proposes the number 0. */
@@ -76,6 +84,10 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
 
     List<Long> getValues() {
         return loop.callOnLoop(() -> List.copyOf(values));
+    }
+
+    String getIdentity() {
+        return loop.callOnLoop(log::getIdentity);
     }
 
     String getNodeId() {

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.http;
 
 import dev.gangway.coordinator.TestPorts;
+import dev.gangway.coordinator.consensus.Consent;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
@@ -88,9 +89,14 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> forceRecovery() {
-        calls.add(new Call("forceRecovery", ""));
+    public CompletableFuture<Void> giveConsent(Consent consent) {
+        calls.add(new Call("giveConsent", consent.name()));
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> createBackup() {
+        return CompletableFuture.completedFuture(new byte[] {1, 2, 3});
     }
 
     /** Sends {@code head} and {@code body} as they are, and returns the whole response. */

@@ -139,13 +139,30 @@ public final class AdminClient {
      * or no majority is reachable. Returns before the recovery is complete.
      */
     public void forceRecovery() {
+        sendConsent(AdminEndpoint.FORCE_RECOVERY);
+    }
+
+    /**
+     * Lets coordinators that wait because their node files list moved or added coordinators continue as the same
+     * cluster. It fails and returns like {@link #forceRecovery}.
+     */
+    public void acceptCoordinators() {
+        sendConsent(AdminEndpoint.ACCEPT_COORDINATORS);
+    }
+
+    /** Returns the committed metadata, as the content of a backup file. */
+    public byte[] createBackup() {
+        return callLeader(AdminEndpoint.CREATE_BACKUP, Map.of(), byte[].class);
+    }
+
+    private void sendConsent(AdminEndpoint endpoint) {
         Address address = probeCoordinators().stream()
                 .filter(probe -> probe.status() != null)
                 .findFirst()
                 .orElseThrow(() -> new AdminException(AdminError.Kind.UNAVAILABLE, "no coordinator is reachable"))
                 .address();
         try {
-            transport.sendRequest(address, AdminEndpoint.FORCE_RECOVERY, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
+            transport.sendRequest(address, endpoint, Map.of(), Object.class, ATTEMPT_TIMEOUT_MS);
         } catch (IOException e) {
             throw createUnavailableException(address, e);
         }

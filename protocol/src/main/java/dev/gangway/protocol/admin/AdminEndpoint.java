@@ -21,6 +21,8 @@ public enum AdminEndpoint {
     UNDRAIN_NODE("commands/undrain-node"),
     REMOVE_NODE("commands/remove-node"),
     ABANDON_REPLICAS("commands/abandon-replicas"),
+    CREATE_BACKUP("commands/create-backup"),
+    ACCEPT_COORDINATORS("commands/accept-coordinators"),
     FORCE_RECOVERY("commands/force-recovery");
 
     private static final String PREFIX = "/api/v1/";

@@ -16,16 +16,26 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Rejects a Raft request that is addressed to an earlier incarnation on the same port. Ratis does not compare the
- * recipient with its own peer id, so it would vote and acknowledge in that incarnation's name. The filter also closes
- * Ratis's client and administration services, which no node calls.
+ * Passes Raft requests to Ratis one at a time, and only those for this incarnation.
+ *
+ * <p>Ratis does not compare the recipient with its own peer id, so it would vote and acknowledge in the name of an
+ * earlier incarnation on the same port.
+ *
+ * <p>Ratis checks the term of an AppendEntries under its lock, and appends after releasing it (RATIS-2644). In between
+ * it could vote for a later leader or acknowledge its entries, and then overwrite them. Its handlers have changed the
+ * log when they return, so one lock around them closes that window; none of them waits for an entry's sync. Ratis's
+ * election timer does not fire during an append.
+ *
+ * <p>The filter also closes Ratis's client and administration services, which no node calls.
  */
-final class RecipientFilter implements ServerInterceptor {
+final class RaftRequestFilter implements ServerInterceptor {
     private final ByteString peerId;
     private final BooleanSupplier hasStarted;
+    private final Object requestLock;
 
     /** Until {@code hasStarted}, Ratis would accept a snapshot into a log that it has not opened. */
-    RecipientFilter(String peerId, BooleanSupplier hasStarted) {
+    RaftRequestFilter(String peerId, BooleanSupplier hasStarted, Object requestLock) {
+        this.requestLock = requestLock;
         this.hasStarted = hasStarted;
         this.peerId = ByteString.copyFromUtf8(peerId);
     }
@@ -56,14 +66,19 @@ final class RecipientFilter implements ServerInterceptor {
                             Status.NOT_FOUND.withDescription("the addressed incarnation is not running"),
                             new Metadata());
                 } else {
-                    super.onMessage(request);
+                    synchronized (requestLock) {
+                        super.onMessage(request);
+                    }
                 }
             }
 
+            /** The handler of a unary call, such as a vote, runs here. */
             @Override
             public void onHalfClose() {
                 if (!rejected) {
-                    super.onHalfClose();
+                    synchronized (requestLock) {
+                        super.onHalfClose();
+                    }
                 }
             }
         };

@@ -1,0 +1,12 @@
+package dev.gangway.coordinator.consensus;
+
+import dev.gangway.runtime.Address;
+import java.util.Map;
+
+/**
+ * The cluster that a Raft group belongs to.
+ *
+ * @param id random; a copy of the cluster on other addresses has another one
+ * @param coordinators the consensus addresses by node id, with which the group was founded
+ */
+record ClusterIdentity(String id, Map<String, Address> coordinators) {}

@@ -1,0 +1,158 @@
+package dev.gangway.coordinator.consensus;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored logs of one cluster, from which a new group can continue. It has no I/O.
+ *
+ * <ol>
+ *   <li>If some cluster's logs were written at the configured addresses, those of other clusters are ignored.
+ *   <li>A majority of the cluster's stored coordinators must hold a log of it. An empty directory, or another
+ *       cluster's, is no evidence that nothing more was committed.
+ *   <li>If no configured address is a stored one, this is a copy, and gets a new cluster id. If only some are, the
+ *       operator must confirm the change.
+ * </ol>
+ *
+ * @param stored the cluster's identity in its newest log; null if none of its logs names one
+ * @param logsByNodeId empty at the first start
+ */
+record LogSelection(
+        ConsensusConfig config, @Nullable ClusterIdentity stored, Map<String, List<StoredLog.Summary>> logsByNodeId) {
+
+    static LogSelection selectLogs(ConsensusConfig config, List<ReplicaStatus> replicas) {
+        List<LogSelection> clusters = listClusters(config, replicas);
+        boolean anyAtConfiguredAddresses = clusters.stream().anyMatch(LogSelection::hasConfiguredAddresses);
+        return clusters.stream()
+                .filter(cluster -> cluster.hasConfiguredAddresses() || !anyAtConfiguredAddresses)
+                .max(Comparator.comparing(LogSelection::hasWitnessMajority)
+                        .thenComparingInt(cluster -> cluster.hasWitnessMajority()
+                                ? 0
+                                : cluster.logsByNodeId().size())
+                        .thenComparing(LogSelection::findNewestPosition))
+                .orElse(new LogSelection(config, null, Map.of()));
+    }
+
+    /** A log without an identity belongs to the cluster of another log of its group, or else to one of that group alone. */
+    private static List<LogSelection> listClusters(ConsensusConfig config, List<ReplicaStatus> replicas) {
+        Map<UUID, ClusterIdentity> identitiesByGroup = new HashMap<>();
+        replicas.stream()
+                .flatMap(replica -> replica.storedLogs().stream())
+                .forEach(log -> identitiesByGroup.computeIfAbsent(log.groupId(), groupId -> log.cluster()));
+        Map<String, Map<String, List<StoredLog.Summary>>> logsByClusterId = new TreeMap<>();
+        for (ReplicaStatus replica : replicas) {
+            for (StoredLog.Summary log : replica.storedLogs()) {
+                ClusterIdentity identity = identitiesByGroup.get(log.groupId());
+                logsByClusterId
+                        .computeIfAbsent(
+                                identity == null ? log.groupId().toString() : identity.id(), id -> new TreeMap<>())
+                        .computeIfAbsent(replica.findNodeId(), nodeId -> new ArrayList<>())
+                        .add(log);
+            }
+        }
+        List<LogSelection> clusters = new ArrayList<>();
+        for (Map<String, List<StoredLog.Summary>> logs : logsByClusterId.values()) {
+            StoredLog.Summary newest = logs.values().stream()
+                    .flatMap(List::stream)
+                    .max(Comparator.comparing(LogSelection::findNewestPosition))
+                    .orElseThrow();
+            if (!findNewestPosition(newest).equals(LogPosition.EMPTY)) {
+                clusters.add(new LogSelection(config, identitiesByGroup.get(newest.groupId()), logs));
+            }
+        }
+        return clusters;
+    }
+
+    /** Returns why the logs must not be continued with only {@code consents}, or null. */
+    @Nullable
+    String findObstacle(Set<Consent> consents) {
+        if (logsByNodeId.isEmpty()) {
+            return null;
+        }
+        if (!hasWitnessMajority() && !consents.contains(Consent.DATA_LOSS)) {
+            return "the data directory is empty, damaged or another cluster's on "
+                    + String.join(", ", listNonWitnesses()) + ", so the others may lack commits; "
+                    + RecoveryPolicy.DATA_LOSS_ADVICE;
+        }
+        if (!hasConfiguredAddresses()
+                && findRetainedClusterId() != null
+                && !consents.contains(Consent.COORDINATOR_CHANGE)) {
+            return "the node files list other coordinators than the data directories do; correct the files, or run"
+                    + " `cluster accept-coordinators` if coordinators were moved or added";
+        }
+        return null;
+    }
+
+    /** Returns null if the new group needs a new cluster id. */
+    @Nullable
+    String findRetainedClusterId() {
+        return stored == null
+                        || Collections.disjoint(
+                                stored.coordinators().values(),
+                                config.replicas().values())
+                ? null
+                : stored.id();
+    }
+
+    Set<UUID> listGroupIds() {
+        return logsByNodeId.values().stream()
+                .flatMap(List::stream)
+                .map(StoredLog.Summary::groupId)
+                .collect(Collectors.toSet());
+    }
+
+    LogPosition findLastPosition(String nodeId) {
+        return findMaximum(logsByNodeId.getOrDefault(nodeId, List.of()), StoredLog.Summary::lastPosition);
+    }
+
+    LogPosition findRequiredPosition() {
+        return findMaximum(listLogs(), StoredLog.Summary::requiredPosition);
+    }
+
+    LogPosition findNewestPosition() {
+        return findMaximum(listLogs(), LogSelection::findNewestPosition);
+    }
+
+    private static LogPosition findNewestPosition(StoredLog.Summary log) {
+        return Collections.max(List.of(log.lastPosition(), log.requiredPosition()));
+    }
+
+    private static LogPosition findMaximum(
+            List<StoredLog.Summary> logs, Function<StoredLog.Summary, LogPosition> position) {
+        return logs.stream().map(position).max(Comparator.naturalOrder()).orElse(LogPosition.EMPTY);
+    }
+
+    private List<StoredLog.Summary> listLogs() {
+        return logsByNodeId.values().stream().flatMap(List::stream).toList();
+    }
+
+    private boolean hasConfiguredAddresses() {
+        return stored != null && stored.coordinators().equals(config.replicas());
+    }
+
+    private boolean hasWitnessMajority() {
+        return 2 * listNonWitnesses().size() < listStoredNodeIds().size();
+    }
+
+    private Set<String> listNonWitnesses() {
+        Set<String> nodeIds = new TreeSet<>(listStoredNodeIds());
+        nodeIds.removeIf(
+                nodeId -> logsByNodeId.getOrDefault(nodeId, List.of()).stream().anyMatch(StoredLog.Summary::witness));
+        return nodeIds;
+    }
+
+    private Set<String> listStoredNodeIds() {
+        return (stored == null ? config.replicas() : stored.coordinators()).keySet();
+    }
+}
