@@ -76,7 +76,7 @@ class RaftRequestFilterTest {
     @AfterEach
     void closeFollower() throws Exception {
         channels.forEach(ManagedChannel::shutdownNow);
-        clientThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+        clientThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS).get();
         follower.close();
         store.close();
         loop.close();
