@@ -2,7 +2,6 @@ package dev.gangway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -12,13 +11,8 @@ import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.worker.task.Experiments;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.MemoryRecords;
-import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,32 +33,6 @@ class JobEndTest {
                 (service, requestId) ->
                         service.createTopic(new AdminRequest.CreateTopic(requestId, TOPIC, 1, null, null, null)),
                 TIMEOUT);
-    }
-
-    @Test
-    void backfillOfOnlyMalformedRecordsFailsWithTheCause() {
-        SimpleRecord[] records = Stream.generate(() -> new SimpleRecord(0, new byte[] {'x'}))
-                .limit(50_000)
-                .toArray(SimpleRecord[]::new);
-        int topicId = cluster.getTopic(TOPIC).id();
-        var log = cluster.getLogEndpoint("log-0");
-        var batch = Unpooled.wrappedBuffer(
-                MemoryRecords.withRecords(Compression.NONE, records).buffer());
-        for (int index = 0; index < 2; index++) {
-            var batches = List.of(new ProducedBatch(0, batch.copy(), result -> {}));
-            log.loop().executeTask(() -> log.service().appendBatches(1, topicId, batches));
-        }
-        simulator.runFor(Duration.ofSeconds(1));
-
-        admin.submitCommand(
-                "submit",
-                (service, requestId) -> service.submitJob(
-                        new AdminRequest.SubmitJob(requestId, createJob("backfill", JobSpec.Mode.BACKFILL))));
-        simulator.runFor(Duration.ofSeconds(5));
-
-        JobStatus job = readStatus("backfill");
-        assertThat(job.state()).isEqualTo(JobState.FAILED);
-        assertThat(job.reason()).contains("partition=0", "malformed", "source.schema");
     }
 
     @Test

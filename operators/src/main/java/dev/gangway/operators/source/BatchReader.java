@@ -20,8 +20,8 @@ final class BatchReader {
         this.classifier = classifier;
     }
 
-    /** Reads the batch at {@code index} from {@code state.nextOffset} on, and advances that offset. */
-    void readBatch(ByteBuf batches, int index, PartitionState state) {
+    /** Reads the batch at {@code index} from {@code state.nextOffset} on, and advances that offset. Returns the batch's decompressed size. */
+    int readBatch(ByteBuf batches, int index, PartitionState state) {
         long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
         long recordCount = batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L;
         long endOffset = Math.min(baseOffset + recordCount, state.endOffset);
@@ -33,9 +33,11 @@ final class BatchReader {
                 batches.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET),
                 attributes);
 
+        int decodedBytes = RecordBatches.getSize(batches, index);
         String batchFailure = null;
         try {
-            openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            int recordBytes = openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            decodedBytes = RecordBatches.HEADER_BYTES + recordBytes;
             cursor.validateRecordCount(recordCount);
         } catch (MalformedDataException e) {
             batchFailure = "undecodable record batch: " + e.getDetail();
@@ -49,9 +51,10 @@ final class BatchReader {
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);
+        return decodedBytes;
     }
 
-    private void openRecords(ByteBuf batches, int index, int codec) {
+    private int openRecords(ByteBuf batches, int index, int codec) {
         int length = RecordBatches.getSize(batches, index) - RecordBatches.HEADER_BYTES;
         storedRecords.clear();
         storedRecords.reserveBytes(length);
@@ -59,6 +62,7 @@ final class BatchReader {
         ByteWriter records =
                 codec == 0 ? storedRecords : decompressor.decompressRecords(codec, storedRecords.getArray(), 0, length);
         cursor.wrapRecords(records.getArray(), 0, records.getLength());
+        return records.getLength();
     }
 
     private void readRecords(PartitionState state, long baseOffset, long endOffset, long appendTimeMs) {

@@ -2,80 +2,65 @@ package dev.gangway.operators.source;
 
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one input partition: merges its batches and log events in log order, and keeps its watermark and replay points.
- * Every record gets the same class and effective time however the log is cut into {@link #readBatches} calls, and from
- * whichever checkpoint the reader was restored.
+ * Scans one input partition, and keeps its watermark and replay points.
+ *
+ * <p>While the member's unreleased input fits its budget, the scan pushes every record. Otherwise it <b>defers</b> them:
+ * it only summarizes their range of offsets, and a {@link RangeReader} pushes them when the job's watermark comes near.
+ * So the scan can always go on to where the partition's watermark advances, and the backlog stays in the log.
  */
-public final class PartitionReader {
+public final class PartitionReader extends PartitionCursor {
     private static final long REPLAY_POINT_INTERVAL_MS = 50;
     private static final long REPLAY_POINT_INTERVAL_BYTES = 256 << 10;
 
-    private final BatchReader batchReader;
-    private final PartitionState state;
+    private final SourceOperator source;
     private final ReplayPoints replayPoints;
+    private final DeferredRanges deferred;
+    private @Nullable RangeReader rangeReader;
     private long replayPointClockMs;
     private long bytesSinceReplayPoint;
+    private double compressionRatio = 1;
 
-    PartitionReader(BatchReader batchReader, PartitionState state) {
-        this.batchReader = batchReader;
-        this.state = state;
+    /** Of the pushed and the deferred records. */
+    private long maxEffectiveTime = Long.MIN_VALUE;
+
+    PartitionReader(SourceOperator source, PartitionState state) {
+        super(state);
+        this.source = source;
         replayPoints = new ReplayPoints(state.createCheckpoint());
+        deferred = new DeferredRanges(source.computeRangeBytes());
         replayPointClockMs = state.clockMs;
     }
 
-    /**
-     * Processes one {@code LogResponse.InputPartition}. The buffer's indexes and reference count do not change.
-     *
-     * @param batches whole batches; may be empty or start before {@link #getNextOffset()}
-     */
-    public void readBatches(ByteBuf batches, List<LogEvent> events, long clockMs) {
-        int eventIndex = 0;
-        while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
-            eventIndex++;
+    @Override
+    int readBatch(ByteBuf batches, int index) {
+        RecordFilter filter = source.filter;
+        DeferredRange range = source.isOverBudget() ? deferred.openRange(state) : null;
+        filter.startBatch(state.committedWatermark, range == null ? Long.MAX_VALUE : Long.MIN_VALUE, true);
+        int decodedBytes = source.batchReader.readBatch(batches, index, state);
+        int batchBytes = RecordBatches.getSize(batches, index);
+        if (range != null) {
+            deferred.addBatch(range, filter, state.nextOffset, batchBytes);
         }
-        int index = batches.readerIndex();
-        while (index < batches.writerIndex() && !state.isFinished()) {
-            int size = RecordBatches.getSize(batches, index);
-            long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-            if (baseOffset > state.nextOffset) {
-                throw new IllegalStateException("partition=" + state.partition + " has a batch at baseOffset="
-                        + baseOffset + ", but nextOffset=" + state.nextOffset);
-            }
-            if (baseOffset + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) >= state.nextOffset) {
-                eventIndex =
-                        advanceClock(events, eventIndex, batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET));
-                batchReader.readBatch(batches, index, state);
-                bytesSinceReplayPoint += size;
-                addReplayPointIfDue();
-            }
-            index += size;
-        }
-        advanceClock(events, eventIndex, clockMs);
-        addReplayPointIfDue();
+        maxEffectiveTime = Math.max(maxEffectiveTime, filter.maxTime);
+        compressionRatio = (double) decodedBytes / batchBytes;
+        bytesSinceReplayPoint += decodedBytes;
+        return decodedBytes;
     }
 
-    /** Observes the events up to {@code clockMs} and returns the index of the next one. */
-    private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs) {
-        int eventIndex = firstEventIndex;
-        for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= clockMs; eventIndex++) {
-            state.watermark.observeLogEvent(events.get(eventIndex));
-        }
-        state.clockMs = Math.max(state.clockMs, clockMs);
-        state.watermark.advanceClock(state.clockMs);
-        if (eventIndex > firstEventIndex) {
-            // A job pins only offsets, so retention may delete these events while a replay still needs the next batch.
-            addReplayPoint();
-        }
-        return eventIndex;
+    @Override
+    void onLogEvents() {
+        // A job pins only offsets, so retention may delete these events while a replay still needs the next batch.
+        addReplayPoint();
     }
 
-    private void addReplayPointIfDue() {
+    @Override
+    void onProgress() {
         if (state.clockMs - replayPointClockMs >= REPLAY_POINT_INTERVAL_MS
                 || bytesSinceReplayPoint >= REPLAY_POINT_INTERVAL_BYTES
                 || state.isFinished()) {
@@ -84,26 +69,59 @@ public final class PartitionReader {
     }
 
     private void addReplayPoint() {
-        replayPoints.addPoint(state.createCheckpoint(), state.maxEffectiveTime);
+        replayPoints.addPoint(state.createCheckpoint(), maxEffectiveTime);
         replayPointClockMs = state.clockMs;
         bytesSinceReplayPoint = 0;
     }
 
-    public long getNextOffset() {
-        return state.nextOffset;
-    }
-
-    /** The reader has seen the log events up to this time; {@link Watermarks#MIN} for a new reader. */
-    public long getClockMs() {
-        return state.clockMs;
+    @Override
+    public boolean isAtEnd() {
+        return state.isFinished();
     }
 
     /**
-     * No record that this reader emits from now on has a smaller effective time. It is at least the committed
-     * watermark, and {@link Watermarks#MAX} once a backfill reader has reached its end offset.
+     * No record that is scanned from now on has a smaller effective time. It is at least the committed watermark, and
+     * {@link Watermarks#MAX} once a backfill reader has reached its end offset.
      */
-    public long getWatermark() {
+    public long getScanWatermark() {
         return state.isFinished() ? Watermarks.MAX : Math.max(state.committedWatermark, state.watermark.getWatermark());
+    }
+
+    /** Every record of the partition with a smaller effective time has been pushed or committed. It never decreases. */
+    public long getWatermark() {
+        return Math.min(getScanWatermark(), deferred.findMinTime());
+    }
+
+    /**
+     * The cursor that pushes the deferred records below {@code dueTime}, or null if there are none. It stays the same
+     * until it is at its end.
+     *
+     * @param scanWatermark the smallest {@link #getScanWatermark()} of the member's partitions; at least {@code dueTime}
+     */
+    public @Nullable RangeReader findRangeReader(long dueTime, long scanWatermark) {
+        if (rangeReader != null && !rangeReader.isAtEnd()) {
+            return rangeReader;
+        }
+        rangeReader = null;
+        if (deferred.findMinTime() < dueTime) {
+            List<DeferredRange> ranges = deferred.takeDueRanges(dueTime);
+            // Unsorted ranges are all due at once, so each read takes as much of them as the budget allows. Above
+            // scanWatermark the histogram is incomplete.
+            long endTime = Math.max(dueTime, Math.min(scanWatermark, source.findBudgetLimit()));
+            PartitionState start = source.restoreState(ranges.get(0).start, state.committedWatermark);
+            rangeReader = new RangeReader(source, start, deferred, ranges, endTime);
+        }
+        return rangeReader;
+    }
+
+    /** The scanned records that are not yet pushed. */
+    public long getDeferredCount() {
+        return deferred.getRecordCount();
+    }
+
+    /** The decompressed size of the last scanned batch, divided by its size in the log. */
+    public double getCompressionRatio() {
+        return compressionRatio;
     }
 
     /** The active producer that is furthest behind the log's clock, or -1. */
@@ -111,26 +129,11 @@ public final class PartitionReader {
         return state.watermark.getHoldingProducerId();
     }
 
-    /** Approximately the emitted bytes that downstream stages still hold at the job watermark {@code watermark}. */
-    public long getBytesAfter(long watermark) {
-        return state.heldBytes.sumBytesAfter(watermark);
-    }
-
-    /**
-     * A watermark above {@code jobWatermark}, and at most {@link #getWatermark()}, that releases about {@code maxBytes}
-     * of this partition at most. Returns {@link #getWatermark()} if that is not above {@code jobWatermark}.
-     */
-    public long limitWatermark(long jobWatermark, long maxBytes) {
-        long watermark = getWatermark();
-        return watermark <= jobWatermark ? watermark : state.heldBytes.findLimit(jobWatermark, watermark, maxBytes);
-    }
-
     /**
      * The newest replay point before which every effective time is below {@code jobWatermark}, which must not decrease
-     * between calls. Frees what the reader keeps about earlier times.
+     * between calls.
      */
     public SourceCheckpoint takeCheckpoint(long jobWatermark) {
-        state.heldBytes.removeBefore(jobWatermark);
         return replayPoints.takeCheckpoint(jobWatermark);
     }
 }

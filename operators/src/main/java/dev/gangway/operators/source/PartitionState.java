@@ -19,12 +19,8 @@ final class PartitionState {
     final long endOffset;
     final long committedWatermark;
     final PartitionWatermark watermark;
-    final HeldBytes heldBytes = new HeldBytes();
     long nextOffset;
     long clockMs = Watermarks.MIN;
-
-    /** The largest effective time of the records that this reader has emitted. */
-    long maxEffectiveTime = Long.MIN_VALUE;
 
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
         this.partition = partition;
@@ -57,16 +53,6 @@ final class PartitionState {
         output.writeZigzag(clockMs);
         watermark.writeState(output);
         return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
-    }
-
-    /** Accounts for a record and returns true, unless an earlier attempt has committed it. */
-    boolean admitRecord(long effectiveTime, int byteCount) {
-        if (effectiveTime < committedWatermark) {
-            return false;
-        }
-        maxEffectiveTime = Math.max(maxEffectiveTime, effectiveTime);
-        heldBytes.addRecord(effectiveTime, byteCount);
-        return true;
     }
 
     boolean isFinished() {

@@ -15,13 +15,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each record the first class that applies (malformed, future, expired, late, on time), counts it and emits it.
+ * Gives each record the first class that applies (malformed, future, expired, late, on time), and counts and emits
+ * those that the filter admits.
  */
 final class RecordClassifier {
     /** A larger value, which only a compressed batch can hold, would not fit an output batch. */
     static final int MAX_VALUE_BYTES = 1 << 20;
 
     private final EventDecoder decoder;
+    private final RecordFilter filter;
     private final EventSink sink;
     private final TimeDetails timeDetails;
     private final ExceptionRows exceptionRows;
@@ -32,7 +34,8 @@ final class RecordClassifier {
     private long onTimeCount;
     private long lateCount;
 
-    RecordClassifier(JobSpec job, EventSink sink) {
+    RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink) {
+        this.filter = filter;
         this.sink = sink;
         exceptionRows = new ExceptionRows(job.source().eventTimeField());
         decoder = EventDecoder.createDecoder(job);
@@ -80,7 +83,7 @@ final class RecordClassifier {
         }
         boolean late = eventTimeMs < watermark;
         long effectiveTime = Math.max(eventTimeMs, watermark);
-        if (state.admitRecord(effectiveTime, length)) {
+        if (filter.admitRecord(effectiveTime, length)) {
             if (late) {
                 lateCount++;
             } else {
@@ -108,7 +111,7 @@ final class RecordClassifier {
     private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
         long watermark = state.watermark.getWatermark();
         ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
-        if (state.admitRecord(watermark, row.getLength())) {
+        if (filter.admitRecord(watermark, row.getLength())) {
             exceptionCounts.merge(reason, 1L, Long::sum);
             sink.onException(id, watermark, state.partition, offset, row);
         }

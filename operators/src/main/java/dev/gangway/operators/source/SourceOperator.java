@@ -6,18 +6,38 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 
 /**
- * The source stage of one member: creates the partition readers, which share its decoder, buffers and counters.
+ * The source stage of one member: creates the partition readers, which share its decoder, buffers, counters and
+ * memory budget.
  *
  * <p>Thread ownership: the member's data loop only.
  */
 public final class SourceOperator {
-    private final JobSpec.Source source;
-    private final RecordClassifier classifier;
-    private final BatchReader batchReader;
+    private static final long MAX_SAMPLE_BYTES = 4 << 10;
+    private static final long MAX_RANGE_BYTES = 256 << 10;
 
+    final RecordFilter filter;
+    final BatchReader batchReader;
+
+    private final JobSpec.Source source;
+    private final long budgetBytes;
+    private final InputHistogram histogram;
+    private final RecordClassifier classifier;
+
+    /** A source that defers no record. */
     public SourceOperator(JobSpec job, EventSink sink) {
+        this(job, sink, Long.MAX_VALUE);
+    }
+
+    /**
+     * @param budgetBytes bounds the pushed input at or above the job's watermark: scans push about this much, and so do
+     *     range readers. Only one batch, or the records of one step of the histogram, can exceed it
+     */
+    public SourceOperator(JobSpec job, EventSink sink, long budgetBytes) {
+        this.budgetBytes = budgetBytes;
         source = job.source();
-        classifier = new RecordClassifier(job, sink);
+        histogram = new InputHistogram(Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256)));
+        filter = new RecordFilter(histogram);
+        classifier = new RecordClassifier(job, filter, sink);
         batchReader = new BatchReader(classifier);
     }
 
@@ -25,14 +45,37 @@ public final class SourceOperator {
     public PartitionReader startReader(int partition, long startOffset, long endOffset) {
         long effectiveEndOffset = source.mode() == JobSpec.Mode.BACKFILL ? endOffset : Long.MAX_VALUE;
         return new PartitionReader(
-                batchReader, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
+                this, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
     }
 
     /**
      * The reader drops the records with an effective time below {@code committedWatermark}, and does not count them.
      */
     public PartitionReader restoreReader(SourceCheckpoint checkpoint, long committedWatermark) {
-        return new PartitionReader(batchReader, PartitionState.restoreState(source, checkpoint, committedWatermark));
+        return new PartitionReader(this, restoreState(checkpoint, committedWatermark));
+    }
+
+    PartitionState restoreState(SourceCheckpoint checkpoint, long committedWatermark) {
+        return PartitionState.restoreState(source, checkpoint, committedWatermark);
+    }
+
+    /** The caller advances its job watermark. */
+    public InputHistogram getHistogram() {
+        return histogram;
+    }
+
+    boolean isOverBudget() {
+        return histogram.getTotalBytes() >= budgetBytes;
+    }
+
+    /** The effective time up to which the scanned input fits the budget. */
+    long findBudgetLimit() {
+        return histogram.findLimit(budgetBytes);
+    }
+
+    /** A range that straddles a limit is read twice, so it is small next to the budget. */
+    long computeRangeBytes() {
+        return Math.min(MAX_RANGE_BYTES, budgetBytes / 64);
     }
 
     public long getOnTimeCount() {

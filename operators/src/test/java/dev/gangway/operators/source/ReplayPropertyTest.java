@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 import org.apache.kafka.common.compress.Compression;
 import org.jspecify.annotations.Nullable;
 
-/** The results of a partition do not depend on how it is cut into reads, or on where a reader is restored. */
+/** The results of a partition do not depend on how it is cut into reads, on where a reader is restored, or on which records are deferred. */
 class ReplayPropertyTest {
     private static final int PRODUCER_COUNT = 3;
 
@@ -41,7 +41,8 @@ class ReplayPropertyTest {
         readEntries(reference, log, log.size());
 
         CollectingSink actual = new CollectingSink();
-        SourceOperator source = new SourceOperator(job, actual);
+        long budgetBytes = random.nextInt(4) == 0 ? Long.MAX_VALUE : 1L << (8 + random.nextInt(9));
+        SourceOperator source = new SourceOperator(job, actual, budgetBytes);
         PartitionReader reader = source.startReader(0, 0, endOffset);
         long jobWatermark = Watermarks.MIN;
         SourceCheckpoint checkpoint = reader.takeCheckpoint(jobWatermark);
@@ -50,19 +51,30 @@ class ReplayPropertyTest {
             long earlierWatermark = reader.getWatermark();
             int earlierResultCount = actual.results.size();
             readEntries(reader, log, entryCount);
+            RangeReader rangeReader = findRangeReader(reader, random.nextInt(100));
+            if (rangeReader != null) {
+                readEntries(rangeReader, log, random.nextBoolean() ? entryCount : random.nextInt(entryCount) + 1);
+            }
             assertThat(reader.getWatermark()).isGreaterThanOrEqualTo(earlierWatermark);
             assertThat(actual.results.subList(earlierResultCount, actual.results.size()))
                     .allMatch(result -> result.effectiveTime() >= earlierWatermark);
 
             jobWatermark = Math.max(jobWatermark, reader.getWatermark() - random.nextInt(300));
+            source.getHistogram().advanceJobWatermark(jobWatermark);
             if (random.nextInt(3) == 0) {
                 checkpoint = reader.takeCheckpoint(jobWatermark);
             }
             if (random.nextInt(10) == 0 && entryCount < log.size()) {
                 long committedWatermark = jobWatermark;
                 actual.results.removeIf(result -> result.effectiveTime() >= committedWatermark);
+                source = new SourceOperator(job, actual, budgetBytes);
                 reader = source.restoreReader(checkpoint, committedWatermark);
             }
+        }
+
+        // The final watermark of a live partition leaves records in the log, which this limit releases.
+        for (RangeReader next; (next = reader.findRangeReader(Watermarks.MAX, Watermarks.MAX)) != null; ) {
+            readEntries(next, log, log.size());
         }
 
         actual.results.sort(Comparator.comparingLong(Result::offset));
@@ -70,8 +82,13 @@ class ReplayPropertyTest {
         assertThat(reader.getWatermark()).isEqualTo(reference.getWatermark());
     }
 
+    private static @Nullable RangeReader findRangeReader(PartitionReader reader, long readAheadMs) {
+        long scanWatermark = reader.getScanWatermark();
+        return reader.findRangeReader(Math.min(scanWatermark, reader.getWatermark() + readAheadMs), scanWatermark);
+    }
+
     /** Answers a fetch from the reader's position, as a log that has {@code entryCount} entries does. */
-    private static void readEntries(PartitionReader reader, List<Entry> log, int entryCount) {
+    private static void readEntries(PartitionCursor reader, List<Entry> log, int entryCount) {
         ByteBuf batches = Unpooled.buffer();
         List<LogEvent> events = new ArrayList<>();
         for (Entry entry : log.subList(0, entryCount)) {

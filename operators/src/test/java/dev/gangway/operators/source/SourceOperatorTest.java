@@ -172,13 +172,15 @@ class SourceOperatorTest {
         }
         reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + 3_600_000);
 
-        assertThat(reader.getBytesAfter(NOW + 500)).isBetween(49_000L * recordBytes, 51_000L * recordBytes);
-        assertThat(reader.limitWatermark(Watermarks.MIN, 10_000L * recordBytes)).isBetween(NOW + 95, NOW + 105);
-        assertThat(reader.limitWatermark(NOW + 500, 1)).isBetween(NOW + 501, NOW + 503);
-        assertThat(reader.limitWatermark(NOW + 950, 10_000L * recordBytes)).isEqualTo(reader.getWatermark());
+        InputHistogram histogram = source.getHistogram();
+        assertThat(histogram.findLimit(10_500L * recordBytes)).isEqualTo(NOW + 100);
+        histogram.advanceJobWatermark(NOW + 500);
+        assertThat(histogram.getTotalBytes()).isBetween(49_000L * recordBytes, 51_000L * recordBytes);
+        assertThat(histogram.findLimit(1)).isEqualTo(NOW + 510);
+        histogram.advanceJobWatermark(NOW + 950);
+        assertThat(histogram.findLimit(10_000L * recordBytes)).isEqualTo(Watermarks.MAX);
         assertThat(reader.takeCheckpoint(NOW + 500).offset()).isBetween(35_000L, 50_000L);
         assertThat(reader.takeCheckpoint(reader.getWatermark()).offset()).isEqualTo(100_000);
-        assertThat(reader.getBytesAfter(Watermarks.MIN)).isZero();
     }
 
     @Test

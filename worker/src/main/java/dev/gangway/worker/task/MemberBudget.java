@@ -2,18 +2,22 @@ package dev.gangway.worker.task;
 
 /** Derives a member's buffer sizes from its data loop's memory limit, so that operators tune none of them. */
 record MemberBudget(long memoryLimitBytes, int memberCount) {
+    /** Neither a fetch of one partition nor an epoch is limited to less. */
+    static final int MIN_FETCH_BYTES = 16 << 10;
+
     private static final long MIB = 1 << 20;
 
     /**
      * The input that one epoch of a backlog releases. A large group takes less per member, as they all wait for each.
      */
     long computeEpochBytes() {
-        return Math.min(memoryLimitBytes / 64, Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount)));
+        long groupBytes = Math.max(MIB, Math.min(4 * MIB, 128 * MIB / memberCount));
+        return Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, groupBytes));
     }
 
-    /** The fetched input that is decoded without interruption. The largest takes a few hundred microseconds. */
+    /** The decompressed input that is decoded without interruption. The largest takes a few hundred microseconds. */
     int computeDecodeSliceBytes() {
-        return (int) Math.max(1, Math.min(computeEpochBytes() / 16, 64 << 10));
+        return (int) Math.min(computeEpochBytes() / 16, 64 << 10);
     }
 
     /** The input that one lagging window key group keeps in memory. */
@@ -21,9 +25,9 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.min(memoryLimitBytes / 256, MIB);
     }
 
-    /** The records of one partition with one effective time, which a single epoch must release. */
-    long computeStalledInputBytes() {
-        return Math.min(memoryLimitBytes / 4, 256 * MIB);
+    /** The input that the source pushes beyond the job's watermark before it leaves records in the log. */
+    long computePushedInputBytes() {
+        return memoryLimitBytes / 16;
     }
 
     long computeShuffleBytes() {

@@ -41,7 +41,7 @@ final class MemberMeter {
             rowCounts.put(JobSpec.DEDUPLICATE_STAGE_ID, deduplicator.getUniqueCount());
         }
         InputPartition slowest = source.getPartitions().stream()
-                .min(Comparator.comparingLong(partition -> partition.getReader().getWatermark()))
+                .min(Comparator.comparingLong(partition -> partition.getReader().getScanWatermark()))
                 .orElse(null);
         SourceOperator classes = source.getOperator();
         return new MemberMetrics(
@@ -57,7 +57,7 @@ final class MemberMeter {
                         .mapToLong(InputPartition::getLag)
                         .sum(),
                 slowest == null ? -1 : slowest.getIndex(),
-                slowest == null ? Watermarks.MAX : slowest.getReader().getWatermark(),
+                slowest == null ? Watermarks.MAX : slowest.getReader().getScanWatermark(),
                 slowest == null ? -1 : slowest.getReader().getHoldingProducerId(),
                 deduplicate.listReplicas().stream()
                         .mapToLong(replica -> replica.getState().getIdCount())

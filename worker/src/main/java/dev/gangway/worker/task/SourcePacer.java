@@ -1,80 +1,92 @@
 package dev.gangway.worker.task;
 
+import static dev.gangway.worker.task.MemberBudget.MIN_FETCH_BYTES;
+
+import dev.gangway.operators.source.InputHistogram;
+import dev.gangway.operators.source.PartitionCursor;
+import dev.gangway.operators.source.PartitionReader;
+import dev.gangway.operators.source.RangeReader;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /**
- * Bounds the input of one member that is in flight. An epoch releases about {@code epochBytes} at most, so commits
- * continue through a backlog, and a partition that runs several epochs ahead of the job is paused. A partition at the
- * job's watermark has nothing to release, so it is never paused.
+ * Decides what one member reads next, and how far its barriers go. An epoch releases about {@code epochBytes} at most,
+ * so commits continue through a backlog.
+ *
+ * <p>The member reads up to the <b>read-ahead limit</b>, the time that lies {@link #READ_AHEAD_EPOCHS} of input beyond
+ * the job's watermark. It scans each partition whose watermark is below that limit, however many bytes that takes, and
+ * reads the deferred records below it again.
  */
 final class SourcePacer {
-    private static final int MIN_FETCH_BYTES = 16 << 10;
     private static final int READ_AHEAD_EPOCHS = 2;
 
     private final List<InputPartition> partitions;
+    private final InputHistogram histogram;
     private final long epochBytes;
     private final SlowStart slowStart;
 
-    SourcePacer(List<InputPartition> partitions, long epochBytes, long jobWatermark) {
+    /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records. */
+    record FetchPlan(List<PartitionCursor> cursors, List<LogRequest.InputPosition> positions, boolean hasBacklog) {}
+
+    SourcePacer(List<InputPartition> partitions, InputHistogram histogram, long epochBytes) {
         this.partitions = partitions;
+        this.histogram = histogram;
         this.epochBytes = epochBytes;
-        slowStart = new SlowStart(epochBytes, jobWatermark);
+        slowStart = new SlowStart(epochBytes, histogram.getJobWatermark());
     }
 
-    /**
-     * The watermark for the member's next barrier. Each partition gets a share in proportion to what it could release.
-     */
-    long computeBarrierWatermark(long jobWatermark, long nowNs) {
-        long totalBytes = sumReleasableBytes(jobWatermark);
-        long limitBytes = slowStart.takeBarrierLimit(jobWatermark, totalBytes, nowNs);
+    /** The watermark for the member's next barrier. Every record below it has been pushed. */
+    long computeBarrierWatermark(long nowNs) {
         long watermark = Watermarks.MAX;
         for (InputPartition partition : partitions) {
-            long partitionWatermark = partition.getReader().getWatermark();
-            if (totalBytes > limitBytes && partitionWatermark > jobWatermark) {
-                long share = (long) ((double) limitBytes * partition.getReleasableBytes(jobWatermark) / totalBytes);
-                partitionWatermark = partition
-                        .getReader()
-                        .limitWatermark(jobWatermark, Math.max(share, limitBytes / partitions.size()));
-            }
-            watermark = Math.min(watermark, partitionWatermark);
+            watermark = Math.min(watermark, partition.getReader().getWatermark());
         }
-        return watermark;
+        long releasableBytes = histogram.sumBytesBefore(watermark, epochBytes);
+        long limitBytes = slowStart.takeBarrierLimit(histogram.getJobWatermark(), releasableBytes, nowNs);
+        return releasableBytes < limitBytes ? watermark : Math.min(watermark, histogram.findLimit(limitBytes));
     }
 
-    /** The positions to fetch among {@code candidates}. Sizes follow lag, so a backlog drains in time order. */
-    List<LogRequest.InputPosition> planFetch(List<InputPartition> candidates, long jobWatermark) {
-        long readAheadBytes = READ_AHEAD_EPOCHS * epochBytes;
-        boolean overBudget = sumReleasableBytes(jobWatermark) > readAheadBytes;
-        long totalLag = 0;
+    /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */
+    FetchPlan planFetch(Collection<InputPartition> candidates) {
+        long readAheadLimit = histogram.findLimit(READ_AHEAD_EPOCHS * epochBytes);
+        long scanWatermark = Watermarks.MAX;
+        long unscannedCount = 0;
         for (InputPartition partition : partitions) {
-            totalLag += partition.getLag();
+            scanWatermark = Math.min(scanWatermark, partition.getReader().getScanWatermark());
+            unscannedCount += partition.getUnscannedCount();
         }
+        List<PartitionCursor> cursors = new ArrayList<>(candidates.size());
         List<LogRequest.InputPosition> positions = new ArrayList<>(candidates.size());
+        List<RangeReader> rangeReaders = new ArrayList<>();
+        boolean hasBacklog = false;
         for (InputPartition partition : candidates) {
-            if (partition.isFinished()
-                    || (overBudget
-                            && partition.getReleasableBytes(jobWatermark) > readAheadBytes / partitions.size())) {
-                continue;
+            PartitionReader reader = partition.getReader();
+            RangeReader rangeReader = reader.findRangeReader(Math.min(readAheadLimit, scanWatermark), scanWatermark);
+            if (rangeReader != null) {
+                rangeReaders.add(rangeReader);
             }
-            double share = Math.max(1.0 / partitions.size(), partition.getLag() / (totalLag + 1.0));
-            int maxBytes = Math.max(MIN_FETCH_BYTES, (int) (share * epochBytes / 2));
-            positions.add(new LogRequest.InputPosition(
-                    partition.getIndex(),
-                    partition.getReader().getNextOffset(),
-                    partition.getReader().getClockMs(),
-                    maxBytes));
+            if (reader.getScanWatermark() < readAheadLimit) {
+                double share =
+                        Math.max(1.0 / partitions.size(), partition.getUnscannedCount() / (unscannedCount + 1.0));
+                long maxBytes = (long) (share * epochBytes / 2 / reader.getCompressionRatio());
+                cursors.add(reader);
+                positions.add(createPosition(reader, Math.max(MIN_FETCH_BYTES, maxBytes)));
+                hasBacklog |= partition.getUnscannedCount() > 0;
+            }
         }
-        return positions;
+        for (RangeReader reader : rangeReaders) {
+            long maxBytes = Math.max(MIN_FETCH_BYTES, epochBytes / 2 / rangeReaders.size());
+            cursors.add(reader);
+            positions.add(createPosition(reader, Math.min(maxBytes, reader.getRemainingBytes())));
+        }
+        return new FetchPlan(cursors, positions, hasBacklog || !rangeReaders.isEmpty());
     }
 
-    private long sumReleasableBytes(long jobWatermark) {
-        long totalBytes = 0;
-        for (InputPartition partition : partitions) {
-            totalBytes += partition.getReleasableBytes(jobWatermark);
-        }
-        return totalBytes;
+    private static LogRequest.InputPosition createPosition(PartitionCursor cursor, long maxBytes) {
+        return new LogRequest.InputPosition(
+                cursor.getPartition(), cursor.getNextOffset(), cursor.getClockMs(), Math.toIntExact(maxBytes));
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.deduplicate.EventRouter;
+import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
@@ -10,12 +11,12 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -49,12 +50,10 @@ final class SourceTask {
     private final ArrayDeque<PendingInput> pendingInputs = new ArrayDeque<>();
 
     private final SourcePacer pacer;
-    private final long maxStalledBytes;
     private final int decodeSliceBytes;
     private EventLoop.@Nullable Timer fetchTimer;
     private long closedEpoch;
     private Barrier sentBarrier;
-    private long jobWatermark;
     private long backpressureStartNs;
     private long backpressureNs;
     private boolean backpressured;
@@ -68,14 +67,12 @@ final class SourceTask {
         deployment = context.getDeployment();
         log = context.getServices().log();
         router = new EventRouter(deployment.spec(), new ShuffleRouter(context, ROUND));
-        operator = new SourceOperator(deployment.spec(), router);
-        pacer = new SourcePacer(
-                partitions, budget.computeEpochBytes(), deployment.base().watermark());
-        maxStalledBytes = budget.computeStalledInputBytes();
+        operator = new SourceOperator(deployment.spec(), router, budget.computePushedInputBytes());
+        operator.getHistogram().advanceJobWatermark(deployment.base().watermark());
+        pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeEpochBytes());
         decodeSliceBytes = budget.computeDecodeSliceBytes();
         closedEpoch = deployment.base().epoch();
-        jobWatermark = deployment.base().watermark();
-        sentBarrier = new Barrier(closedEpoch, jobWatermark);
+        sentBarrier = new Barrier(closedEpoch, deployment.base().watermark());
     }
 
     void start() {
@@ -109,12 +106,13 @@ final class SourceTask {
 
     /** Notes the job's watermark in an epoch, and returns the checkpoints that the epoch commits. */
     List<SourceCheckpoint> takeCheckpoints(Barrier barrier) {
-        jobWatermark = barrier.watermark();
+        operator.getHistogram().advanceJobWatermark(barrier.watermark());
+        reviewBacklog();
         boolean firstEpoch = barrier.epoch() == deployment.base().epoch() + 1;
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
         for (InputPartition partition : partitions) {
             if (firstEpoch || (barrier.epoch() + partition.getIndex()) % CHECKPOINT_INTERVAL_EPOCHS == 0) {
-                checkpoints.add(partition.getReader().takeCheckpoint(jobWatermark));
+                checkpoints.add(partition.getReader().takeCheckpoint(barrier.watermark()));
             }
         }
         return checkpoints;
@@ -125,8 +123,14 @@ final class SourceTask {
         fetchers.forEach(ShardFetcher::fetchBacklog);
     }
 
-    /** Decodes one slice of the fetched input. Returns false if there is none. */
+    /** Decodes one slice of the fetched input. Returns false if there is none, or no shuffle credit for it. */
     boolean decodeSlice() {
+        if (!pendingInputs.isEmpty() && checkBackpressure()) {
+            // As for a fetch that is not sent, the barrier does not wait for credit.
+            pendingInputs.forEach(pending -> pending.fetcher().awaitedByBarrier = false);
+            sendBarriers();
+            return false;
+        }
         PendingInput pending = pendingInputs.poll();
         if (pending != null && pending.fetcher().decodeSlice(pending.input())) {
             pendingInputs.addFirst(pending);
@@ -169,7 +173,7 @@ final class SourceTask {
             fetchTimer.cancel();
         }
         fetchTimer = context.getServices().loop().scheduleTask(MAX_FETCH_INTERVAL_NS, this::fetchAllShards);
-        fetchers.forEach(ShardFetcher::sendFetch);
+        fetchers.forEach(fetcher -> fetcher.sendFetch(false));
     }
 
     private void sendBarriers() {
@@ -180,20 +184,18 @@ final class SourceTask {
         long nowNs = context.getServices().loop().getNanoTime();
         while (sentBarrier.epoch() < closedEpoch) {
             sentBarrier = new Barrier(
-                    sentBarrier.epoch() + 1,
-                    Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(jobWatermark, nowNs)));
+                    sentBarrier.epoch() + 1, Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(nowNs)));
             stopwatch.finishStep(sentBarrier.epoch(), EpochStep.FETCH);
             context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
         }
     }
 
-    /** Only valid events advance a backfill's watermark, so a wrong schema would hold the whole partition. */
-    private void failForStalledWatermark(InputPartition partition) {
-        context.failPermanently("partition=" + partition.getIndex()
-                + " has more malformed, future, expired or late records before offset="
-                + partition.getReader().getNextOffset() + " than the memory limit permits (" + maxStalledBytes
-                + " bytes) while its watermark does not advance;"
-                + " check source.format, source.schema, source.event_time and the key fields");
+    /** What a shard may read depends on the job's watermark and on the scans of the other shards. */
+    private void reviewBacklog() {
+        for (ShardFetcher fetcher : fetchers) {
+            fetcher.mayHaveBacklog =
+                    fetcher.partitionsByIndex.values().stream().anyMatch(partition -> partition.getLag() > 0);
+        }
     }
 
     private boolean checkBackpressure() {
@@ -212,10 +214,9 @@ final class SourceTask {
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
         boolean fetching;
         boolean awaitedByBarrier;
-        boolean hasBacklog;
 
-        /** The job's watermark at which the pacer last paused every partition. */
-        long pausedWatermark = Long.MIN_VALUE;
+        /** False from when the pacer has found nothing to drain until the next response or job watermark. */
+        boolean mayHaveBacklog;
 
         ShardFetcher(int shardId) {
             this.shardId = shardId;
@@ -225,8 +226,8 @@ final class SourceTask {
             if (deployment.base().epoch() > 0) {
                 for (SourceCheckpoint checkpoint : deployment.base().checkpoints()) {
                     if (indexes.contains(checkpoint.partition())) {
-                        addPartition(new InputPartition(
-                                checkpoint.partition(), operator.restoreReader(checkpoint, jobWatermark)));
+                        addPartition(operator.restoreReader(
+                                checkpoint, deployment.base().watermark()));
                     }
                 }
                 if (partitionsByIndex.size() != indexes.size()) {
@@ -248,44 +249,46 @@ final class SourceTask {
                     (response, payload) -> {
                         LogResponse.Offsets offsets = (LogResponse.Offsets) response;
                         for (int i = 0; i < indexArray.length; i++) {
-                            addPartition(new InputPartition(
-                                    indexArray[i],
-                                    operator.startReader(
-                                            indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i])));
+                            addPartition(
+                                    operator.startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
                         }
                         finishRequest();
                     });
         }
 
         void fetchBacklog() {
-            if (hasBacklog && pausedWatermark != jobWatermark) {
-                sendFetch();
+            if (mayHaveBacklog) {
+                sendFetch(true);
             }
         }
 
-        void sendFetch() {
+        void sendFetch(boolean onlyBacklog) {
             if (fetching || checkBackpressure()) {
                 return;
             }
-            List<LogRequest.InputPosition> positions =
-                    pacer.planFetch(List.copyOf(partitionsByIndex.values()), jobWatermark);
-            pausedWatermark = positions.isEmpty() ? jobWatermark : Long.MIN_VALUE;
-            if (!positions.isEmpty()) {
+            SourcePacer.FetchPlan plan = pacer.planFetch(partitionsByIndex.values());
+            mayHaveBacklog = false;
+            if (onlyBacklog ? plan.hasBacklog() : !plan.positions().isEmpty()) {
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
-                                requestId, shardId, deployment.inputTopicId(), deployment.topologyVersion(), positions),
-                        this::readInput);
+                                requestId,
+                                shardId,
+                                deployment.inputTopicId(),
+                                deployment.topologyVersion(),
+                                plan.positions()),
+                        (response, payload) ->
+                                readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
             }
         }
 
-        private void addPartition(InputPartition partition) {
+        private void addPartition(PartitionReader reader) {
+            InputPartition partition = new InputPartition(reader);
             partitionsByIndex.put(partition.getIndex(), partition);
             partitions.add(partition);
         }
 
         /** A response of one slice, as in a steady state, does not wait for the scheduler. */
-        private void readInput(LogResponse response, ByteBuf payload) {
-            FetchedInput input = new FetchedInput((LogResponse.Input) response, payload, partitionsByIndex);
+        private void readInput(FetchedInput input) {
             if (decodeSlice(input)) {
                 pendingInputs.add(new PendingInput(this, input));
                 context.scheduleDecoding();
@@ -298,7 +301,10 @@ final class SourceTask {
                 return true;
             }
             input.release();
-            hasBacklog = input.hasBacklog();
+            for (LogResponse.InputPartition description : input.getDescriptions()) {
+                Objects.requireNonNull(partitionsByIndex.get(description.partition()))
+                        .setLogEndOffset(description.endOffset());
+            }
             finishRequest();
             return false;
         }
@@ -316,16 +322,12 @@ final class SourceTask {
         }
 
         private void finishRequest() {
-            for (InputPartition partition : partitionsByIndex.values()) {
-                if (partition.getStalledBytes() > maxStalledBytes) {
-                    failForStalledWatermark(partition);
-                }
-            }
             if (!closed) {
                 fetching = false;
                 awaitedByBarrier = false;
                 sendBarriers();
-                fetchBacklog();
+                reviewBacklog();
+                resumeBacklog();
             }
         }
     }

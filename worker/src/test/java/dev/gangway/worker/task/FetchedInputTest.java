@@ -16,8 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,13 +67,13 @@ final class FetchedInputTest {
                         (stageId, keyGroup, record, offset, length) ->
                                 records.add(HexFormat.of().formatHex(record, offset, offset + length))));
         ByteBuf payload = Unpooled.buffer();
-        Map<Integer, InputPartition> partitions = new TreeMap<>();
+        List<PartitionReader> readers = new ArrayList<>();
         List<LogResponse.InputPartition> descriptions = new ArrayList<>();
         for (int index = 0; index < BATCH_COUNTS.size(); index++) {
-            partitions.put(index, new InputPartition(index, operator.startReader(index, 0, 0)));
+            readers.add(operator.startReader(index, 0, 0));
             descriptions.add(writePartition(payload, index));
         }
-        FetchedInput input = new FetchedInput(new LogResponse.Input(1, descriptions), payload, partitions);
+        FetchedInput input = new FetchedInput(new LogResponse.Input(1, descriptions), payload, List.copyOf(readers));
         payload.release();
         int sliceCount = 1;
         while (!input.decodeSlice(sliceBytes)) {
@@ -85,8 +83,7 @@ final class FetchedInputTest {
         assertThat(payload.refCnt()).isZero();
 
         List<Long> positions = new ArrayList<>();
-        for (InputPartition partition : partitions.values()) {
-            PartitionReader reader = partition.getReader();
+        for (PartitionReader reader : readers) {
             positions.addAll(List.of(reader.getNextOffset(), reader.getClockMs(), reader.getWatermark()));
         }
         return new Result(records, positions, sliceCount);

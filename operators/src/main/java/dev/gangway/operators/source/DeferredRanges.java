@@ -1,0 +1,97 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The part of one partition that was scanned and left in the log, as ranges in offset order. */
+final class DeferredRanges {
+    /** A range grows to this fraction of the deferred bytes, so the range count is logarithmic in a large backlog. */
+    private static final int RANGE_SIZE_DIVISOR = 1024;
+
+    private final TreeMap<Long, DeferredRange> rangesByOffset = new TreeMap<>();
+    private final long minRangeBytes;
+
+    /** The range that the next scanned batch extends. */
+    private @Nullable DeferredRange openRange;
+
+    private long byteCount;
+    private long recordCount;
+    private long minTime = Watermarks.MAX;
+    private boolean minTimeStale;
+
+    DeferredRanges(long minRangeBytes) {
+        this.minRangeBytes = minRangeBytes;
+    }
+
+    /** The range for the batch at which {@code state} stands. Pass it to {@link #addBatch} after that batch. */
+    DeferredRange openRange(PartitionState state) {
+        if (openRange == null
+                || openRange.endOffset != state.nextOffset
+                || openRange.byteCount >= Math.max(minRangeBytes, byteCount / RANGE_SIZE_DIVISOR)) {
+            openRange = new DeferredRange(state.createCheckpoint());
+        }
+        return openRange;
+    }
+
+    /** A batch without a deferred record is left out, which ends {@code range}. */
+    void addBatch(DeferredRange range, RecordFilter filter, long endOffset, int batchBytes) {
+        if (filter.deferredCount == 0) {
+            return;
+        }
+        if (range.recordCount == 0) {
+            rangesByOffset.put(range.start.offset(), range);
+        }
+        range.addBatch(filter, endOffset, batchBytes);
+        byteCount += filter.deferredBytes;
+        recordCount += filter.deferredCount;
+        minTime = Math.min(minTime, filter.minDeferredTime);
+    }
+
+    /** The first consecutive ranges with a record below {@code dueTime}. No batch is added to them afterwards. */
+    List<DeferredRange> takeDueRanges(long dueTime) {
+        List<DeferredRange> run = new ArrayList<>();
+        for (DeferredRange range : rangesByOffset.values()) {
+            if (range.minTime < dueTime
+                    && (run.isEmpty() || run.get(run.size() - 1).endOffset == range.start.offset())) {
+                run.add(range);
+            } else if (!run.isEmpty()) {
+                break;
+            }
+        }
+        if (run.contains(openRange)) {
+            openRange = null;
+        }
+        return run;
+    }
+
+    /** Replaces a range that was read again with {@code remainder}, which summarizes what is still deferred in it. */
+    void replaceRange(DeferredRange range, DeferredRange remainder) {
+        byteCount += remainder.byteCount - range.byteCount;
+        recordCount += remainder.recordCount - range.recordCount;
+        minTimeStale = true;
+        if (remainder.recordCount == 0) {
+            rangesByOffset.remove(range.start.offset());
+        } else {
+            rangesByOffset.put(range.start.offset(), remainder);
+        }
+    }
+
+    /** The smallest effective time of a deferred record, or {@link Watermarks#MAX}. */
+    long findMinTime() {
+        if (minTimeStale) {
+            minTimeStale = false;
+            minTime = Watermarks.MAX;
+            for (DeferredRange range : rangesByOffset.values()) {
+                minTime = Math.min(minTime, range.minTime);
+            }
+        }
+        return minTime;
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * A position in an input partition, which merges the batches and log events that follow it in log order. Every record
+ * gets the same class and effective time however the log is cut into calls, and from whichever checkpoint the cursor
+ * was restored.
+ */
+public abstract sealed class PartitionCursor permits PartitionReader, RangeReader {
+    final PartitionState state;
+
+    PartitionCursor(PartitionState state) {
+        this.state = state;
+    }
+
+    /**
+     * Processes one {@code LogResponse.InputPartition}. The buffer's indexes and reference count do not change.
+     *
+     * @param batches whole batches; may be empty or start before {@link #getNextOffset()}
+     */
+    public final void readBatches(ByteBuf batches, List<LogEvent> events, long clockMs) {
+        readSlice(batches.duplicate(), events, clockMs, Long.MAX_VALUE);
+    }
+
+    /**
+     * Like {@link #readBatches}, but consumes {@code batches}, and stops once {@code maxBytes} are decoded. Call it again
+     * with the same arguments while {@code batches} is readable. Returns the decompressed size of what it has read.
+     */
+    public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long maxBytes) {
+        int eventIndex = 0;
+        while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
+            eventIndex++;
+        }
+        long decodedBytes = 0;
+        while (batches.isReadable() && !isAtEnd()) {
+            if (decodedBytes >= maxBytes) {
+                return decodedBytes;
+            }
+            int index = batches.readerIndex();
+            long baseOffset = batches.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
+            if (baseOffset > state.nextOffset) {
+                throw new IllegalStateException("partition=" + state.partition + " has a batch at baseOffset="
+                        + baseOffset + ", but nextOffset=" + state.nextOffset);
+            }
+            if (baseOffset + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) >= state.nextOffset) {
+                eventIndex =
+                        advanceClock(events, eventIndex, batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET));
+                decodedBytes += readBatch(batches, index);
+                onProgress();
+            }
+            batches.skipBytes(RecordBatches.getSize(batches, index));
+        }
+        batches.skipBytes(batches.readableBytes());
+        advanceClock(events, eventIndex, clockMs);
+        onProgress();
+        return decodedBytes;
+    }
+
+    /** Observes the events up to {@code clockMs} and returns the index of the next one. */
+    private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs) {
+        int eventIndex = firstEventIndex;
+        for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= clockMs; eventIndex++) {
+            state.watermark.observeLogEvent(events.get(eventIndex));
+        }
+        state.clockMs = Math.max(state.clockMs, clockMs);
+        state.watermark.advanceClock(state.clockMs);
+        if (eventIndex > firstEventIndex) {
+            onLogEvents();
+        }
+        return eventIndex;
+    }
+
+    public final int getPartition() {
+        return state.partition;
+    }
+
+    public final long getNextOffset() {
+        return state.nextOffset;
+    }
+
+    /** The cursor has seen the log events up to this time; {@link Watermarks#MIN} for a new reader. */
+    public final long getClockMs() {
+        return state.clockMs;
+    }
+
+    /** Whether the cursor ignores all further batches. */
+    public abstract boolean isAtEnd();
+
+    /** Reads the batch at {@code index}, which contains the next offset, and returns its decompressed size. */
+    abstract int readBatch(ByteBuf batches, int index);
+
+    /** Called after log events, before the batch that follows them. */
+    void onLogEvents() {}
+
+    /** Called after each batch, and at the end of a response. */
+    void onProgress() {}
+}

@@ -1,0 +1,64 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Reads consecutive deferred ranges again, and pushes their deferred records with an effective time below a limit. */
+public final class RangeReader extends PartitionCursor {
+    private final BatchReader batchReader;
+    private final RecordFilter filter;
+    private final DeferredRanges deferred;
+    private final ArrayDeque<DeferredRange> ranges;
+    private final long endTime;
+
+    /** What stays deferred of the first range, up to the next offset. */
+    private DeferredRange remainder;
+
+    private long remainingBytes;
+
+    /** {@code state} is restored from the start of the first of {@code ranges}. */
+    RangeReader(
+            SourceOperator source,
+            PartitionState state,
+            DeferredRanges deferred,
+            List<DeferredRange> ranges,
+            long endTime) {
+        super(state);
+        batchReader = source.batchReader;
+        filter = source.filter;
+        this.deferred = deferred;
+        this.ranges = new ArrayDeque<>(ranges);
+        this.endTime = endTime;
+        remainder = new DeferredRange(ranges.get(0).start);
+        remainingBytes = ranges.stream().mapToLong(range -> range.storedBytes).sum();
+    }
+
+    @Override
+    int readBatch(ByteBuf batches, int index) {
+        DeferredRange range = ranges.element();
+        filter.startBatch(range.minTime, endTime, false);
+        int decodedBytes = batchReader.readBatch(batches, index, state);
+        int batchBytes = RecordBatches.getSize(batches, index);
+        remainder.addBatch(filter, state.nextOffset, batchBytes);
+        remainingBytes -= batchBytes;
+        if (state.nextOffset >= range.endOffset) {
+            deferred.replaceRange(ranges.remove(), remainder);
+            if (!ranges.isEmpty()) {
+                remainder = new DeferredRange(ranges.element().start);
+            }
+        }
+        return decodedBytes;
+    }
+
+    @Override
+    public boolean isAtEnd() {
+        return ranges.isEmpty();
+    }
+
+    /** The size in the log of the batches that remain. */
+    public long getRemainingBytes() {
+        return remainingBytes;
+    }
+}
