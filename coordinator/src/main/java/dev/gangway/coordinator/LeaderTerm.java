@@ -18,6 +18,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.SpareWarmer;
+import dev.gangway.coordinator.shard.PositionRecorder;
 import dev.gangway.coordinator.shard.ReplicaMover;
 import dev.gangway.coordinator.shard.ReplicaPlanner;
 import dev.gangway.coordinator.shard.ShardLeaderSupervisor;
@@ -70,10 +71,15 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
+        new PositionRecorder(store, membership).start(clock);
         kafkaRequests = new KafkaRequestHandler(clock, store);
         CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
         adminService = new LeaderAdminService(clock, store, membership, executor, scheduler, movePlanner, coordinators);
         publishedVersion = store.getCommitted().getTopologyVersion();
+        if (membership.getWitnesses().findRollback() != null) {
+            return;
+        }
+        store.proposeChanges(List.of(new Change.BeginTerm(loop.getRandom().nextLong())));
         if (store.getProposed().getClusterId() == null) {
             UUID clusterId =
                     new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());

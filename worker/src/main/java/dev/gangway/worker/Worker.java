@@ -45,6 +45,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private EventLoop.@Nullable Timer heartbeatTimer;
     private @Nullable SampleWarmUp warmUp;
     private long heartbeatCount;
+    private @Nullable String clusterId;
     private long topologyVersion = -1;
 
     /** The worker starts {@code warmUp}, and stops it as soon as it has real work. */
@@ -94,6 +95,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 config.slotCount(),
                 config.loopAddresses(),
                 config.memoryLimitBytes(),
+                clusterId,
                 topologyVersion,
                 attempts));
         attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::sendMessage));
@@ -107,6 +109,7 @@ public final class Worker implements CoordinatorSession.Listener {
                 runOnMembers(held, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
             });
         } else if (message instanceof CoordinatorMessage.Topology topology) {
+            clusterId = topology.topology().clusterId();
             topologyVersion = Math.max(topologyVersion, topology.topology().version());
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.updateTopology(topology.topology())));
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {

@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.DataLossOption;
+import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.Output;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.node.NodeConfigFile;
 import dev.gangway.coordinator.consensus.MetadataBackup;
 import dev.gangway.protocol.admin.AdminClient;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.CoordinatorStatus;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,13 +89,22 @@ public final class ClusterCommand {
 
     @Command(
             name = "force-recovery",
-            description = "After all coordinators were down, continue without those that do not return. Commits that"
-                    + " only they hold are lost.",
+            description = "End a wait for missing data that `cluster status` names: for coordinators, for newer"
+                    + " metadata, or for the replicas of a shard. Prints what is lost, and the affected jobs.",
             footer = EXAMPLE + "cluster force-recovery --connect host-1:7000,host-2:7000 --accept-data-loss")
     void forceRecovery(@Mixin ClusterTarget target, @Mixin DataLossOption consent, @Mixin Output output)
             throws IOException {
-        target.createClient().forceRecovery();
-        output.printResult(Map.of("recovering", true), () -> "Recovery has begun; `cluster status` shows its end.");
+        AdminClient client = target.createClient();
+        if (client.getCoordinatorStatuses().stream().anyMatch(CoordinatorStatus::leader)) {
+            DataLossReport report =
+                    client.acceptDataLoss(new AdminRequest.AcceptDataLoss(AdminClient.createRequestId()));
+            output.printResult(report, () -> DataLossText.formatReport(report));
+        } else {
+            client.forceRecovery();
+            output.printResult(
+                    Map.of("recovering", true),
+                    () -> "Recovery has begun; `cluster status` shows its end, or what else the cluster waits for.");
+        }
     }
 
     @Command(

@@ -59,6 +59,10 @@ public record ClusterReport(
         if (status == null) {
             return summary + "\n" + error;
         }
+        if (status.waitingFor() != null) {
+            summary.addRow("Waiting:", status.waitingFor());
+        }
+        status.warnings().forEach(warning -> summary.addRow("Warning:", warning));
         return summary.addRow("Web page:", (usesTls ? "https://" : "http://") + adminAddresses.get(0) + "/")
                 .addRow("Slots:", status.freeSlots() + " free of " + status.totalSlots())
                 .addRow(

@@ -245,6 +245,9 @@ public final class LocalCluster {
             acceptCoordinatorsIfRequired(String.valueOf(probe.error()));
             return Optional.of(String.valueOf(probe.error()));
         }
+        if (status.waitingFor() != null) {
+            return Optional.of(status.waitingFor());
+        }
         Set<String> aliveIds = listAliveIds(status);
         List<String> missingIds = nodes.stream()
                 .map(NodeConfig::id)

@@ -5,9 +5,11 @@ import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.DataLossOption;
+import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.Output;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,7 +94,11 @@ public final class NodeCommand {
             description = "Stop waiting for a log node that will not return. Records that only it holds are lost.",
             footer = EXAMPLE + "node abandon --dir /tmp/gangway log-2 --accept-data-loss")
     void abandonNode(@Mixin NodeTarget node, @Mixin DataLossOption consent, @Mixin Output output) throws IOException {
-        NodeStatus status = node.cluster.createClient().abandonReplicas(node.createRequest());
-        output.printResult(status, () -> "Elections no longer wait for " + node.id + ".");
+        AdminClient client = node.cluster.createClient();
+        DataLossReport previous = client.getClusterStatus().lastDataLoss();
+        NodeStatus status = client.abandonReplicas(node.createRequest());
+        DataLossReport report = client.getClusterStatus().lastDataLoss();
+        String losses = report == null || report.equals(previous) ? "" : "\n" + DataLossText.formatReport(report);
+        output.printResult(status, () -> "Elections no longer wait for " + node.id + "." + losses);
     }
 }

@@ -12,6 +12,7 @@ import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.placement.WorkerSlots;
@@ -63,10 +64,12 @@ final class ClusterStatusReader {
         Metadata metadata = store.getCommitted();
         List<ShardStatus> shards =
                 metadata.getShards().stream().map(this::describeShard).toList();
+        Rollback rollback = metadata.getLossRecords().getRollback();
         return new ClusterStatus(
                 Objects.toString(metadata.getClusterId(), ""),
                 coordinators.localId(),
                 metadata.getLogNodes().stream()
+                        .filter(LogNodeRecord::hasRegistered)
                         .map(node -> node.info().kafkaAddress().toString())
                         .collect(Collectors.joining(",")),
                 WorkerSlots.countSlots(pool.listPreferredWorkers(metadata)),
@@ -77,7 +80,25 @@ final class ClusterStatusReader {
                         .count(),
                 (int) shards.stream().filter(shard -> !shard.available()).count(),
                 describeNodes(),
-                shards);
+                shards,
+                rollback == null ? null : rollback.describeWait(),
+                listWarnings(metadata),
+                metadata.getLossRecords().getLastReport());
+    }
+
+    private List<String> listWarnings(Metadata metadata) {
+        List<String> warnings = new ArrayList<>(membership.listRefusals());
+        for (LogSession node : membership.getLogNodes()) {
+            List<Integer> unknownIds = node.getRegistration().storedShardIds().stream()
+                    .filter(shardId -> metadata.findShard(shardId) == null
+                            && !metadata.getLossRecords().getDeletions().includesCopy(shardId, node.getNodeId()))
+                    .toList();
+            if (!unknownIds.isEmpty()) {
+                warnings.add("log node " + node.getNodeId() + " keeps the files of shards " + unknownIds
+                        + ", which the metadata does not mention");
+            }
+        }
+        return warnings;
     }
 
     NodeStatus describeNode(String nodeId) {

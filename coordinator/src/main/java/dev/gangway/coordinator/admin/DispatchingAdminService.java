@@ -4,6 +4,7 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
@@ -114,6 +115,11 @@ public final class DispatchingAdminService implements AdminService {
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
         return dispatchCommand(service -> service.abandonReplicas(request));
+    }
+
+    @Override
+    public CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request) {
+        return dispatchCommand(service -> service.acceptDataLoss(request));
     }
 
     private <T> CompletableFuture<T> dispatchCommand(Function<AdminService, CompletableFuture<T>> command) {

@@ -4,7 +4,9 @@ import dev.gangway.coordinator.execution.AttemptDriver;
 import dev.gangway.coordinator.execution.AttemptMetrics;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.scheduling.MovePlanner;
@@ -19,8 +21,10 @@ import java.util.function.ToLongFunction;
 final class JobStatusReader {
     private final JobExecutor executor;
     private final MovePlanner movePlanner;
+    private final LogWitnesses witnesses;
 
-    JobStatusReader(JobExecutor executor, MovePlanner movePlanner) {
+    JobStatusReader(JobExecutor executor, MovePlanner movePlanner, LogWitnesses witnesses) {
+        this.witnesses = witnesses;
         this.executor = executor;
         this.movePlanner = movePlanner;
     }
@@ -30,13 +34,16 @@ final class JobStatusReader {
         TaskGroup group = job.findActiveGroup();
         AttemptMetrics metrics =
                 execution == null ? null : execution.getDriver().getMetrics();
-        boolean failing = execution != null && execution.findError() != null;
+        Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
+        boolean failing = rollback != null || (execution != null && execution.findError() != null);
         boolean started = execution != null && !failing && execution.getDriver().isStarted();
         JobSpec spec = job.spec();
         return new JobStatus(
                 spec.name(),
                 failing ? JobState.RECOVERING : job.state(),
-                execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
+                rollback != null
+                        ? rollback.describeWait()
+                        : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
                 job.history().groupCount(),
                 job.committed().epoch(),
                 job.progress().visibleWatermark(),

@@ -15,6 +15,7 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
@@ -46,6 +47,7 @@ public final class LeaderAdminService implements AdminService {
     private final PendingResults pendingResults;
     private final JobOperations jobOperations;
     private final NodeOperations nodeOperations;
+    private final DataLossOperations dataLossOperations;
     private final JobStatusReader jobReader;
     private final ClusterStatusReader clusterReader;
 
@@ -62,7 +64,8 @@ public final class LeaderAdminService implements AdminService {
         pendingResults = new PendingResults(clock);
         jobOperations = new JobOperations(clock, membership, scheduler);
         nodeOperations = new NodeOperations(membership, coordinators);
-        jobReader = new JobStatusReader(executor, movePlanner);
+        dataLossOperations = new DataLossOperations(clock, membership);
+        jobReader = new JobStatusReader(executor, movePlanner, membership.getWitnesses());
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
         clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
     }
@@ -208,7 +211,18 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
-        return changeNode(request, transaction -> nodeOperations.abandonReplicas(transaction, request.nodeId()));
+        return changeNode(request, transaction -> {
+            nodeOperations.abandonReplicas(transaction, request.nodeId());
+            dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
+        });
+    }
+
+    @Override
+    public CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request) {
+        return executeRequest(
+                request,
+                dataLossOperations::acceptDataLoss,
+                () -> Optional.ofNullable(store.getCommitted().getLossRecords().getLastReport()));
     }
 
     private CompletableFuture<NodeStatus> changeNode(AdminRequest.ChangeNode request, Consumer<Transaction> decision) {
@@ -226,16 +240,30 @@ public final class LeaderAdminService implements AdminService {
             throw new AdminException(
                     Kind.INVALID, "request_id must have 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
         }
+        if (!(request instanceof AdminRequest.AcceptDataLoss)) {
+            dataLossOperations.requireCurrentMetadata();
+        }
         if (store.isBacklogged() || pendingResults.isFull()) {
             throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
         }
         if (!store.getProposed().hasRequest(requestId)) {
             Transaction transaction = buildTransaction(decision);
+            if (transaction.getChanges().stream().anyMatch(this::allocatesIds)
+                    && !(request instanceof AdminRequest.AcceptDataLoss)) {
+                dataLossOperations.requireConfirmedMetadata();
+            }
             transaction.addChange(new Change.RecordRequest(requestId));
             store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
         }
         return pendingResults.awaitResult(
                 () -> store.getCommitted().hasRequest(requestId) ? result.get() : Optional.empty());
+    }
+
+    /** Whether {@code change} would give a node an id that lost metadata may have used. */
+    private boolean allocatesIds(Change change) {
+        return (change instanceof Change.BeginAttempt attempt && attempt.group() != null)
+                || (change instanceof Change.PutTopic put
+                        && store.getProposed().findTopic(put.topic().info().id()) == null);
     }
 
     /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */

@@ -58,6 +58,7 @@ final class AdminApi {
             case CREATE_BACKUP -> recovery.createBackup();
             case ACCEPT_COORDINATORS -> recovery.giveConsent(Consent.COORDINATOR_CHANGE);
             case FORCE_RECOVERY -> recovery.giveConsent(Consent.DATA_LOSS);
+            case ACCEPT_DATA_LOSS -> service.acceptDataLoss(decoder.decodeRequest(AdminRequest.AcceptDataLoss.class));
         };
     }
 }

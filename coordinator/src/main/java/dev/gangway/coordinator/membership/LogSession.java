@@ -14,7 +14,7 @@ public final class LogSession extends Session {
 
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
-    private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of());
+    private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of());
     private final DelayHistory writeDelays = new DelayHistory();
     private final DelayHistory diskDelays = new DelayHistory();
     private long lastHeartbeatMs;

@@ -55,6 +55,8 @@ public final class Membership {
     private final HostVerifier hostVerifier;
     private final AwaitedNodes awaited;
     private final IsolationDetector isolation;
+    private final LogWitnesses witnesses;
+    private final RegistrationValidator validator;
     private final Map<String, Session> sessions = new TreeMap<>();
     private final Map<String, WorkerSession> workers = new TreeMap<>();
     private final Map<String, LogSession> logNodes = new TreeMap<>();
@@ -75,6 +77,8 @@ public final class Membership {
         });
         awaited = new AwaitedNodes(clock, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
+        witnesses = new LogWitnesses(clock, store);
+        validator = new RegistrationValidator(clock, store, witnesses);
         clock.schedulePeriodicTask(LeaderClock.TICK_MS, this::detectFailures);
         clock.schedulePeriodicTask(
                 HeartbeatTimer.TICK_MS, () -> Session.sendDueHeartbeats(sessions.values(), clock.getWallClockMs()));
@@ -82,6 +86,15 @@ public final class Membership {
 
     public Exclusions getExclusions() {
         return exclusions;
+    }
+
+    public LogWitnesses getWitnesses() {
+        return witnesses;
+    }
+
+    /** One sentence for each node that was refused in the last seconds. */
+    public List<String> listRefusals() {
+        return validator.listRefusals();
     }
 
     public DelayMonitor getDelays() {
@@ -152,9 +165,9 @@ public final class Membership {
                 ? new WorkerSession(connection, worker, nowMs)
                 : new LogSession(connection, (NodeMessage.RegisterLogNode) registration, nowMs);
         Session previous = sessions.get(session.getNodeId());
-        String refusal = RegistrationValidator.findRefusal(session, previous, store.getProposed());
+        CoordinatorMessage.Refused refusal = validator.findRefusal(session, previous);
         if (refusal != null) {
-            LOG.warn("Refusing node {}: {}", session.getNodeId(), refusal);
+            session.sendMessage(refusal);
             connection.closeLater();
             return;
         }

@@ -1,6 +1,8 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Address;
@@ -34,9 +36,13 @@ final class NodeMessageValidator {
             return matchAll(
                             heartbeat.shards(),
                             report -> report.state() != null
+                                    && report.recovery() != null
+                                    && report.recovery().committed() != null
+                                    && report.recovery().waitsFor() != null
                                     && report.progress() != null
                                     && report.progress().inSyncReplicas() != null)
-                    && hasNoNull(heartbeat.unreachablePeers());
+                    && hasNoNull(heartbeat.unreachablePeers())
+                    && matchAll(heartbeat.inputEnds(), end -> end.position() != null && end.endOffsets() != null);
         } else if (message instanceof NodeMessage.RegisterWorker worker) {
             return isName(worker.nodeId())
                     && isName(worker.host())
@@ -49,7 +55,9 @@ final class NodeMessageValidator {
             return isName(node.nodeId())
                     && isName(node.host())
                     && isAddress(node.address())
-                    && isAddress(node.kafkaAddress());
+                    && isAddress(node.kafkaAddress())
+                    && hasNoNull(node.storedShardIds())
+                    && (node.metadata() == null || isValidCopy(node.metadata()));
         } else if (message instanceof NodeMessage.RedirectReport report) {
             return hasNoNull(report.redirectedNodeIds());
         } else if (message instanceof NodeMessage.AttemptFailed failure) {
@@ -66,6 +74,18 @@ final class NodeMessageValidator {
             return isName(request.consumerGroup()) && isValidMembership(request.membership());
         }
         return true;
+    }
+
+    private static boolean isValidCopy(MetadataCopy copy) {
+        LogTopology topology = copy.topology();
+        return copy.firstPosition() != null
+                && copy.position() != null
+                && topology != null
+                && topology.clusterId() != null
+                && hasNoNull(topology.nodes())
+                && hasNoNull(topology.topics())
+                && hasNoNull(topology.shards())
+                && topology.deletions() != null;
     }
 
     private static boolean isValidProgress(NodeMessage.MemberProgress progress) {

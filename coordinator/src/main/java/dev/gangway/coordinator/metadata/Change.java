@@ -1,14 +1,18 @@
 package dev.gangway.coordinator.metadata;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
+import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.GroupMembership;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,59 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.initializeCluster(clusterId);
+        }
+    }
+
+    /** The first change of each leader term. */
+    record BeginTerm(long termId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.beginTerm(termId);
+        }
+    }
+
+    record RecordRollback(Rollback rollback) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getLossRecords().setRollback(rollback);
+        }
+    }
+
+    /** Continues the history at {@code termNumber}, and raises every id counter and leader epoch. */
+    record EndRollback(long termNumber, int skippedIdCount) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.endRollback(termNumber, skippedIdCount);
+        }
+    }
+
+    /** Takes the decisions of lost metadata from a log node's copy. */
+    record PutDeletions(ShardDeletions deletions) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getLossRecords().setDeletions(deletions);
+        }
+    }
+
+    record PutShardPositions(List<RecordedPosition> positions) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            positions.forEach(metadata.getLossRecords()::putShardPosition);
+        }
+    }
+
+    /** Lowers the job's input offsets to at most {@code endOffsets}, by partition. */
+    record RewindInput(long jobId, Map<Integer, Long> endOffsets) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).rewindInput(endOffsets));
+        }
+    }
+
+    record RecordDataLoss(DataLossReport report) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getLossRecords().setLastReport(report);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,6 +161,18 @@ public record Job(
         Attempt running = new Attempt(
                 attempt.number(), attempt.baseEpoch(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
         return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()));
+    }
+
+    Job rewindInput(Map<Integer, Long> endOffsets) {
+        CommittedEpoch old = committed();
+        List<SourceCheckpoint> checkpoints = old.checkpoints().stream()
+                .map(checkpoint ->
+                        checkpoint.limitOffset(endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE)))
+                .toList();
+        CommittedEpoch rewound =
+                new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
+        Progress newProgress = new Progress(rewound, progress.commitTimeMs(), progress.visibleWatermark());
+        return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
     }
 
     Job recordRestartPhases(RestartPhases phases) {

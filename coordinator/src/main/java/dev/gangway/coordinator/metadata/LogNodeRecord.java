@@ -15,6 +15,11 @@ public record LogNodeRecord(
         return info.id();
     }
 
+    /** False for a record from copied or lost metadata, whose addresses may be those of another cluster's node. */
+    public boolean hasRegistered() {
+        return incarnation != 0;
+    }
+
     public LogNodeRecord withMode(NodeMode newMode) {
         return new LogNodeRecord(info, host, zone, incarnation, newMode);
     }

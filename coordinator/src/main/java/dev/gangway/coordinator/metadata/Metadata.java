@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.GroupMembership;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class Metadata {
     private final GroupMemberships groupMemberships = new GroupMemberships();
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
     private final Set<String> requestIds = new LinkedHashSet<>();
+    private final LossRecords lossRecords = new LossRecords();
     private @Nullable String clusterId;
     private long lastCommandId;
     private long topologyVersion;
@@ -52,6 +55,9 @@ public final class Metadata {
         snapshot.groupMemberships().forEach(this::putGroupMembership);
         requestIds.addAll(snapshot.requestIds());
         snapshot.exclusions().forEach(this::putExclusion);
+        if (snapshot.lossRecords() != null) {
+            lossRecords.restoreFrom(snapshot.lossRecords());
+        }
         clusterId = snapshot.clusterId();
         lastCommandId = snapshot.lastCommandId();
         topologyVersion = snapshot.topologyVersion();
@@ -80,7 +86,8 @@ public final class Metadata {
                 List.copyOf(consumerGroups.values()),
                 groupMemberships.toSnapshot(),
                 List.copyOf(requestIds),
-                List.copyOf(exclusions.values()));
+                List.copyOf(exclusions.values()),
+                lossRecords.toStored());
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -90,6 +97,7 @@ public final class Metadata {
         }
         command.changes().forEach(change -> change.applyTo(this));
         lastCommandId = command.id();
+        lossRecords.setHistory(lossRecords.getHistory().countCommand());
         return true;
     }
 
@@ -105,6 +113,10 @@ public final class Metadata {
     /** Increases with each change of a log node, shard, topic or attempt. */
     public long getTopologyVersion() {
         return topologyVersion;
+    }
+
+    public LossRecords getLossRecords() {
+        return lossRecords;
     }
 
     public long getLastAttempt() {
@@ -247,6 +259,33 @@ public final class Metadata {
         topologyVersion++;
     }
 
+    void beginTerm(long termId) {
+        if (lossRecords.getPosition().termNumber() == 0) {
+            // Earlier releases recorded no deletions, and skipped no shard id.
+            lossRecords.setDeletions(ShardDeletions.NONE);
+            IntStream.rangeClosed(1, lastShardId)
+                    .filter(id -> !shards.containsKey(id))
+                    .forEach(this::deleteShard);
+        }
+        lossRecords.setHistory(lossRecords.getHistory().beginTerm(termId));
+    }
+
+    void endRollback(long termNumber, int skippedIdCount) {
+        lossRecords.setRollback(null);
+        lossRecords.setHistory(lossRecords.getHistory().restartAt(termNumber));
+        shards.replaceAll((id, shard) -> shard.withLeaderEpoch(shard.leaderEpoch() + skippedIdCount));
+        topologyVersion += skippedIdCount;
+        lastAttempt += skippedIdCount;
+        lastJobId += skippedIdCount;
+        lastTopicId = Math.addExact(lastTopicId, skippedIdCount);
+        lastShardId = Math.addExact(lastShardId, skippedIdCount);
+    }
+
+    private void deleteShard(int shardId) {
+        shards.remove(shardId);
+        lossRecords.recordShardDeletion(shardId);
+    }
+
     void putWorker(WorkerRecord worker) {
         workers.put(worker.id(), worker);
     }
@@ -273,7 +312,10 @@ public final class Metadata {
     }
 
     void putShard(ShardInfo shard) {
-        shards.put(shard.id(), shard);
+        ShardInfo previous = shards.put(shard.id(), shard);
+        if (previous != null) {
+            lossRecords.setDeletions(lossRecords.getDeletions().applyPlacement(previous, shard));
+        }
         lastShardId = Math.max(lastShardId, shard.id());
         topologyVersion++;
     }
@@ -288,7 +330,7 @@ public final class Metadata {
         Set<Integer> unusedShardIds = new HashSet<>(getTopic(topicId).info().shardIds());
         topics.remove(topicId);
         topics.values().forEach(topic -> topic.info().shardIds().forEach(unusedShardIds::remove));
-        shards.keySet().removeAll(unusedShardIds);
+        unusedShardIds.forEach(this::deleteShard);
         consumerGroups.replaceAll((name, group) -> group.removeTopic(topicId));
         consumerGroups.values().removeIf(group -> group.offsets().isEmpty());
         topologyVersion++;

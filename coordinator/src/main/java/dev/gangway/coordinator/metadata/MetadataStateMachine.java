@@ -2,6 +2,7 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,17 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     @Override
     public void applyCommand(byte[] bytes) {
         Command command = MetadataCodec.decodeValue(bytes, Command.class);
+        Rollback previousRollback = metadata.getLossRecords().getRollback();
         if (!metadata.applyCommand(command) || active == null) {
             return;
         }
         Runnable callback = active.store().acknowledgeCommand(command.id());
         if (callback == null) {
             // A delayed command of an earlier term came first, so every pending command will be ignored.
+            replaceTerm(true);
+        } else if (!Objects.equals(previousRollback, metadata.getLossRecords().getRollback())) {
+            // A term either waits for lost metadata or works, from its beginning.
+            callback.run();
             replaceTerm(true);
         } else {
             active.term().onCommit(command.changes());

@@ -11,6 +11,9 @@ final class MetadataUpgrade {
         if (version < 2 && type == Snapshot.class) {
             record.putArray("exclusions");
         }
+        if (version < 3 && type == Snapshot.class) {
+            record.putNull("lossRecords");
+        }
         if (version < 3) {
             for (JsonNode shard : record.findParents("foundingIncarnations")) {
                 ((ObjectNode) shard).put("replicaSetVersion", 0).putArray("learners");

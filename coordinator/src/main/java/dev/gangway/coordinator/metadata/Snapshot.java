@@ -24,4 +24,5 @@ record Snapshot(
         List<GroupOffsets> consumerGroups,
         Map<String, GroupMembership> groupMemberships,
         List<String> requestIds,
-        List<ExclusionRecord> exclusions) {}
+        List<ExclusionRecord> exclusions,
+        LossRecords.@Nullable Stored lossRecords) {}

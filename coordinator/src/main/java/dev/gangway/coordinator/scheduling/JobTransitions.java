@@ -27,6 +27,19 @@ public final class JobTransitions {
         }
     }
 
+    /**
+     * Makes a job that has not ended continue from its commit, and a stopped one stay stopped. The suspended attempt has
+     * no group, so workers drop the state that they have in memory.
+     */
+    public static void restartWithoutState(Transaction transaction, Job job, String cause) {
+        if (job.needsSlots()) {
+            stopJob(transaction, job, JobState.SUSPENDED, cause);
+            stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, cause);
+        } else {
+            stopJob(transaction, job, job.state(), job.attempt().reason());
+        }
+    }
+
     /** An ended job stays while it has an output topic, whose shards need its last commit. */
     private static void removeEndedJobs(Transaction transaction, long keptJobId) {
         Metadata metadata = transaction.getMetadata();

@@ -77,7 +77,9 @@ public final class Scheduler {
                 waitingJobs.add(job);
             }
         }
-        if ((triggers.isEmpty() && waitingJobs.isEmpty()) || membership.isAwaitingWorkers()) {
+        if ((triggers.isEmpty() && waitingJobs.isEmpty())
+                || membership.isAwaitingWorkers()
+                || !membership.getWitnesses().isConfirmed()) {
             return;
         }
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);

@@ -9,6 +9,7 @@ import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
+import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
@@ -75,14 +76,14 @@ public final class TopologyPublisher {
             commits.add(job.toCommit());
             pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
         }
+        LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(
-                recipients, new CoordinatorMessage.LogAssignment(buildTopology(), commits, pins, List.of()));
+                recipients,
+                new CoordinatorMessage.LogAssignment(
+                        buildTopology(), commits, pins, records.listShardPositions(), records.getPosition()));
     }
 
-    /**
-     * A restarted log node knows no topology version, and deletes the shards that an assignment does not list. It gets
-     * none before its incarnation is committed, which a deposed leader cannot achieve.
-     */
+    /** A log node gets no assignment before its incarnation is committed, which a deposed leader cannot achieve. */
     private List<LogSession> selectRecorded(Collection<LogSession> sessions) {
         List<LogSession> recorded = new ArrayList<>();
         for (LogSession session : sessions) {
@@ -99,8 +100,12 @@ public final class TopologyPublisher {
         return new LogTopology(
                 requireNonNull(metadata.getClusterId()),
                 metadata.getTopologyVersion(),
-                metadata.getLogNodes().stream().map(LogNodeRecord::info).toList(),
+                metadata.getLogNodes().stream()
+                        .filter(LogNodeRecord::hasRegistered)
+                        .map(LogNodeRecord::info)
+                        .toList(),
                 metadata.getTopics().stream().map(Topic::info).toList(),
-                List.copyOf(metadata.getShards()));
+                List.copyOf(metadata.getShards()),
+                metadata.getLossRecords().getDeletions());
     }
 }

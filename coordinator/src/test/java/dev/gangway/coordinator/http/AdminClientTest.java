@@ -68,6 +68,7 @@ class AdminClientTest {
                 new AdminRequest.CreateTopic("request", "topic", 4, null, 5L, FakeCoordinator.SCHEMA),
                 new AdminRequest.AlterTopic("request", "topic", null, null, null),
                 new AdminRequest.DeleteTopic("request", "topic"),
+                new AdminRequest.AcceptDataLoss("request"),
                 new AdminRequest.ChangeNode("request", "worker-0"));
         for (Method method : AdminService.class.getMethods()) {
             for (Object argument : arguments) {

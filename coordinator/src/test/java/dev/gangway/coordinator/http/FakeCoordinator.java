@@ -6,6 +6,7 @@ import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
@@ -78,6 +79,7 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
                     case "createTopic", "alterTopic", "describeTopic" -> TOPIC;
                     case "getTopicSchema" -> SCHEMA;
                     case "deleteTopic" -> null;
+                    case "acceptDataLoss" -> new DataLossReport(0, List.of("loss"), List.of());
                     case "drainNode", "undrainNode", "removeNode", "abandonReplicas" -> NODE;
                     default -> StatusFixtures.createJob("job", 0, 0);
                 });

@@ -38,7 +38,19 @@ final class StatusFixtures {
         }
         ShardStatus shard = new ShardStatus(
                 1, TopicKind.INPUT, "log-0", 1, true, List.of("log-0", "log-1"), List.of("log-0"), GIB, null);
-        return new ClusterStatus("cluster", "coordinator-0", "127.0.0.1:9092", 592, 16, 1, 0, nodes, List.of(shard));
+        return new ClusterStatus(
+                "cluster",
+                "coordinator-0",
+                "127.0.0.1:9092",
+                592,
+                16,
+                1,
+                0,
+                nodes,
+                List.of(shard),
+                null,
+                List.of(),
+                null);
     }
 
     static NodeStatus createNode(

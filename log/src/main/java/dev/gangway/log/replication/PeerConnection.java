@@ -1,12 +1,14 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An outbound connection to another log node that reconnects after a close or a long silence. */
+/** An outbound connection to another log node that reconnects after a close, a long silence or a change of address. */
 final class PeerConnection implements Connection.Listener {
     private static final long SILENCE_TIMEOUT_MS = 1_500;
     private static final long FAST_RECONNECT_PERIOD_MS = 1_000;
@@ -16,6 +18,7 @@ final class PeerConnection implements Connection.Listener {
     private final String peerId;
     private final Listener listener;
     private @Nullable Connection connection;
+    private @Nullable Address connectedAddress;
     private long connectNs;
     private long lastMessageNs;
 
@@ -41,17 +44,21 @@ final class PeerConnection implements Connection.Listener {
     void maintainConnection() {
         long silenceMs = getSilenceMs();
         long ageMs = node.getElapsedMs(connectNs);
-        if (connection != null && Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS) {
+        Address address = node.findAddress(peerId);
+        if (connection != null
+                && (Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS || !Objects.equals(address, connectedAddress))) {
             closeConnection();
             return;
         }
         if (connection != null || (silenceMs > FAST_RECONNECT_PERIOD_MS && ageMs < SLOW_RECONNECT_INTERVAL_MS)) {
             return;
         }
-        Address address = node.findAddress(peerId);
         if (address != null) {
+            connectedAddress = address;
             connectNs = node.getNanoTime();
             connection = node.getEnvironment().network().connect(address, this);
+            connection.sendFrame(LogRequest.CODEC.encodeMessage(
+                    node.getAllocator(), new LogRequest.Hello(node.getTopology().clusterId(), peerId)));
             listener.onConnect();
         }
     }

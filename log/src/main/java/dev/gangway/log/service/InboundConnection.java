@@ -4,6 +4,7 @@ import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
+import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -20,8 +21,11 @@ final class InboundConnection implements Connection.Listener {
     private final Connection connection;
     private final ShardRegistry shards;
     private final PeerHandler peerHandler;
+    private final NodeMetadataStore metadataStore;
+    private LogRequest.@Nullable Hello hello;
 
-    InboundConnection(LocalNode node, Connection connection, ShardRegistry shards) {
+    InboundConnection(LocalNode node, Connection connection, ShardRegistry shards, NodeMetadataStore metadataStore) {
+        this.metadataStore = metadataStore;
         this.node = node;
         this.connection = connection;
         this.shards = shards;
@@ -30,13 +34,19 @@ final class InboundConnection implements Connection.Listener {
 
     @Override
     public void onFrame(ByteBuf frame) {
+        if (hello != null && !isRecipient(hello)) {
+            connection.close();
+            return;
+        }
         if (frame.isReadable() && frame.getUnsignedByte(frame.readerIndex()) >= PeerMessage.VERSION) {
             peerHandler.onFrame(frame);
             return;
         }
         LogRequest request = LogRequest.CODEC.decodeMessage(frame);
         Responder responder = new Responder(node.getAllocator(), connection, request.requestId());
-        if (request instanceof LogRequest.Append append) {
+        if (request instanceof LogRequest.Hello firstMessage) {
+            hello = firstMessage;
+        } else if (request instanceof LogRequest.Append append) {
             handleAppend(append, frame, responder);
         } else if (connection.getPendingBytes() > MAX_PENDING_BYTES) {
             responder.sendRetry("the connection has more than " + MAX_PENDING_BYTES + " unsent bytes");
@@ -47,6 +57,13 @@ final class InboundConnection implements Connection.Listener {
         } else if (request instanceof LogRequest.ResolveOffsets resolve) {
             handleResolveOffsets(resolve, responder);
         }
+    }
+
+    /** Checked for each frame, because an empty node learns its cluster id later. It has no shard until then. */
+    private boolean isRecipient(LogRequest.Hello expected) {
+        MetadataCopy copy = metadataStore.getCopy();
+        return node.getId().equals(expected.recipientId())
+                && (copy == null || copy.topology().clusterId().equals(expected.clusterId()));
     }
 
     private void handleAppend(LogRequest.Append request, ByteBuf payload, Responder responder) {

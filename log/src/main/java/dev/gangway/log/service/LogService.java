@@ -5,6 +5,8 @@ import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorClient;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -16,14 +18,12 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects the node's shards to the coordinator, the network and the tick that drives all timeouts. */
 public final class LogService implements CoordinatorSession.Listener {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LogService.class);
     private static final long TICK_MS = 50;
 
     private final LogNodeConfig config;
@@ -63,7 +63,7 @@ public final class LogService implements CoordinatorSession.Listener {
         shards.scanDisk();
         node.getEnvironment()
                 .network()
-                .listen(config.address(), connection -> new InboundConnection(node, connection, shards));
+                .listen(config.address(), connection -> new InboundConnection(node, connection, shards, metadataStore));
         coordinator.start();
         node.getLoop().executeTask(this::handleTick);
     }
@@ -85,7 +85,6 @@ public final class LogService implements CoordinatorSession.Listener {
 
     @Override
     public void onConnect() {
-        NodeMetadata metadata = metadataStore.getMetadata();
         coordinator.sendMessage(new NodeMessage.RegisterLogNode(
                 config.nodeId(),
                 node.getIncarnation(),
@@ -93,7 +92,9 @@ public final class LogService implements CoordinatorSession.Listener {
                 config.zone(),
                 config.address(),
                 config.kafkaAddress(),
-                metadata == null ? null : metadata.clusterId()));
+                metadataStore.getCopy(),
+                shards.listStoredShardIds(),
+                !shards.getShards().isEmpty()));
         sendHeartbeat();
         coordinatorRequests.failAll();
     }
@@ -106,26 +107,22 @@ public final class LogService implements CoordinatorSession.Listener {
             applyAssignment(assignment);
         } else if (message instanceof CoordinatorMessage.Reply reply) {
             coordinatorRequests.completeRequest(reply);
+        } else if (message instanceof CoordinatorMessage.Refused refusal && refusal.replaced()) {
+            shards.closeShards();
         } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
             services.clock().setCoordinatorTime(heartbeat.wallClockMs());
         }
     }
 
+    /** The coordinator has checked the cluster id. That of a copied cluster replaces the original's. */
     private void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
         LogTopology topology = assignment.topology();
-        NodeMetadata metadata = metadataStore.getMetadata();
-        if (metadata != null && !metadata.clusterId().equals(topology.clusterId())) {
-            LOGGER.error(
-                    "Ignoring clusterId={}: the data directory belongs to clusterId={}",
-                    topology.clusterId(),
-                    metadata.clusterId());
+        MetadataCopy copy = metadataStore.getCopy();
+        if (copy != null && topology.version() < copy.topology().version()) {
             return;
         }
-        if (topology.version() < node.getTopology().version()) {
-            return;
-        }
-        boolean current = metadata == null || topology.version() >= metadata.topologyVersion();
-        metadataStore.recordTopology(topology, services.budget().getDiskBytes());
+        metadataStore.recordAssignment(
+                topology, assignment.metadataPosition(), services.budget().getDiskBytes());
         if (metadataStore.isUpgrading()) {
             deferredAssignment = assignment;
             return;
@@ -135,7 +132,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.clock().updateOffset();
         services.peers().updatePeers();
         services.outages().updateTopology();
-        shards.applyAssignment(assignment, current);
+        shards.applyAssignment(assignment);
     }
 
     private void applyDeferredAssignment() {
@@ -158,6 +155,11 @@ public final class LogService implements CoordinatorSession.Listener {
         }
     }
 
+    private static boolean mayNeedConsent(ShardReport report) {
+        return report.state() == ShardReport.State.RECOVERING
+                || report.recovery().waitsFor() != RecoveryReport.Wait.NONE;
+    }
+
     private void sendHeartbeat() {
         heartbeatScheduled = false;
         List<ShardReport> reports =
@@ -172,6 +174,11 @@ public final class LogService implements CoordinatorSession.Listener {
                                 .sum()),
                 services.budget().getCapacityBytes(),
                 reports,
-                services.peers().findUnreachablePeers()));
+                services.peers().findUnreachablePeers(),
+                reports.stream()
+                        .filter(LogService::mayNeedConsent)
+                        .map(report -> shards.findInputEnd(report.shardId()))
+                        .filter(Objects::nonNull)
+                        .toList()));
     }
 }

@@ -1,75 +1,109 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.storage.Envelope;
+import dev.gangway.log.storage.MetadataCopyFile;
 import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps {@link NodeMetadata} on disk at the newest topology and the current format version, one write at a time. */
+/**
+ * Keeps the newest {@link MetadataCopy} and {@link NodeMetadata} on disk, one write at a time. Nothing but an upgrade
+ * waits for a write. Either file identifies the cluster if the other is damaged.
+ */
 final class NodeMetadataStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeMetadataStore.class);
 
     private final Disk disk;
-    private final Runnable writeListener;
+    private final Runnable upgradeListener;
     private @Nullable NodeMetadata metadata;
-    private boolean upgrading;
-    private boolean dirty;
+    private @Nullable NodeMetadata writtenMetadata;
+    private @Nullable MetadataCopy copy;
+    private @Nullable MetadataCopy writtenCopy;
     private boolean writing;
 
-    /** {@code writeListener} runs after each successful write. */
-    NodeMetadataStore(Disk disk, Runnable writeListener) {
+    /** {@code upgradeListener} runs when {@link #isUpgrading} has become false. */
+    NodeMetadataStore(Disk disk, Runnable upgradeListener) {
         this.disk = disk;
-        this.writeListener = writeListener;
+        this.upgradeListener = upgradeListener;
     }
 
     /** Blocks: for startup only. */
     void loadMetadata() throws IOException {
-        metadata = NodeMetadata.readFrom(disk);
-        upgrading = metadata != null && metadata.formatVersion() < Envelope.FORMAT_VERSION;
+        writtenMetadata = NodeMetadata.readFrom(disk);
+        writtenCopy = MetadataCopyFile.readCopy(disk);
+        metadata = writtenMetadata;
+        copy = writtenCopy;
+        if (copy == null && metadata != null) {
+            LogTopology topology =
+                    new LogTopology(metadata.clusterId(), metadata.topologyVersion(), List.of(), List.of(), List.of());
+            copy = new MetadataCopy(MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology);
+        }
     }
 
-    /** The newest metadata, which may not be durable yet. Null for a new data directory. */
+    /** Null for a new data directory. */
     @Nullable
     NodeMetadata getMetadata() {
         return metadata;
     }
 
+    /** The newest copy, which may not be durable yet. Null for a new data directory. */
+    @Nullable
+    MetadataCopy getCopy() {
+        return copy;
+    }
+
     /** Whether the file still has an older format version, with which the previous release would open new entries. */
     boolean isUpgrading() {
-        return upgrading;
+        return writtenMetadata != null && writtenMetadata.formatVersion() < Envelope.FORMAT_VERSION;
     }
 
     /** Also repeats a write that has failed. */
-    void recordTopology(LogTopology topology, long diskBytes) {
-        if (metadata == null || topology.version() > metadata.topologyVersion() || upgrading) {
-            long version =
-                    metadata == null ? topology.version() : Math.max(topology.version(), metadata.topologyVersion());
-            metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), version, diskBytes);
-            dirty = true;
+    void recordAssignment(LogTopology topology, MetadataPosition position, long diskBytes) {
+        if (metadata == null || topology.version() != metadata.topologyVersion() || isUpgrading()) {
+            metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), topology.version(), diskBytes);
         }
-        writeIfDirty();
+        if (copy == null || !position.precedes(copy.position())) {
+            copy = new MetadataCopy(copy == null ? position : copy.firstPosition(), position, topology);
+        }
+        writeChangedFile();
     }
 
-    private void writeIfDirty() {
-        NodeMetadata written = metadata;
-        if (written == null || !dirty || writing) {
+    private void writeChangedFile() {
+        NodeMetadata newMetadata = metadata;
+        MetadataCopy newCopy = copy;
+        if (writing || newMetadata == null || newCopy == null) {
             return;
         }
+        if (!isUpgrading() && !newCopy.equals(writtenCopy)) {
+            MetadataCopyFile.writeCopy(disk, newCopy, beginWrite(() -> writtenCopy = newCopy));
+        } else if (!newMetadata.equals(writtenMetadata)) {
+            newMetadata.writeTo(disk, beginWrite(() -> {
+                boolean upgraded = isUpgrading();
+                writtenMetadata = newMetadata;
+                if (upgraded) {
+                    upgradeListener.run();
+                }
+            }));
+        }
+    }
+
+    private Disk.Callback beginWrite(Runnable successListener) {
         writing = true;
-        written.writeTo(disk, error -> {
+        return error -> {
             writing = false;
             if (error == null) {
-                dirty = !written.equals(metadata);
-                upgrading = false;
-                writeIfDirty();
-                writeListener.run();
+                successListener.run();
+                writeChangedFile();
             } else {
                 LOGGER.warn("Cannot write the node's metadata: {}", error.toString());
             }
-        });
+        };
     }
 }

@@ -1,16 +1,21 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.partition.PartitionTable;
+import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.ShardFiles;
+import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.runtime.Disk;
 import io.netty.util.collection.IntObjectHashMap;
@@ -27,11 +32,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The shards of this node. It creates, updates and deletes them as the coordinator's assignments say. */
+/** The shards of this node. It opens those that the assignment gives it, and deletes files only on a recorded
+ * decision. The files of a shard that the assignment does not mention stay. */
 final class ShardRegistry implements PeerHandler.Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRegistry.class);
 
@@ -44,8 +51,8 @@ final class ShardRegistry implements PeerHandler.Node {
     private final NavigableMap<Integer, ShardFiles> filesByShardId = new TreeMap<>();
     private final Set<Integer> deletingShardIds = new HashSet<>();
 
-    /** Listed shards whose replica this process has deleted. It is no longer a founding replica of them. */
-    private final Set<Integer> deletedShardIds = new HashSet<>();
+    /** Listed shards whose replica this process has closed. It is no longer a founding replica of them. */
+    private final Set<Integer> closedShardIds = new HashSet<>();
 
     private final IntObjectHashMap<TopicInfo> topicsById = new IntObjectHashMap<>();
 
@@ -62,8 +69,16 @@ final class ShardRegistry implements PeerHandler.Node {
         filesByShardId.putAll(ShardFiles.scanDisk(disk));
     }
 
-    /** With {@code mayDelete} false, the files of shards that the assignment does not list stay. */
-    void applyAssignment(CoordinatorMessage.LogAssignment assignment, boolean mayDelete) {
+    List<Integer> listStoredShardIds() {
+        return List.copyOf(filesByShardId.keySet());
+    }
+
+    /** The next assignment opens the replicas again, as recovering ones. */
+    void closeShards() {
+        List.copyOf(shards.keySet()).forEach(this::closeShard);
+    }
+
+    void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
         LogTopology topology = assignment.topology();
         topicsById.clear();
         Map<Integer, List<TopicInfo>> topicsByShardId = new HashMap<>();
@@ -83,11 +98,15 @@ final class ShardRegistry implements PeerHandler.Node {
             }
         }
         for (int shardId : List.copyOf(filesByShardId.keySet())) {
-            if (mayDelete && !assignedIds.contains(shardId)) {
-                deleteShard(shardId);
+            if (assignedIds.contains(shardId)) {
+                continue;
+            }
+            closeShard(shardId);
+            if (topology.deletions().includesCopy(shardId, node.getId())) {
+                deleteFiles(shardId);
             }
         }
-        deletedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
+        closedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
         assignment.jobs().forEach(this::applyCommit);
         divideCache();
     }
@@ -99,7 +118,7 @@ final class ShardRegistry implements PeerHandler.Node {
             return;
         }
         boolean healthy =
-                info.foundingIncarnations().contains(node.getIncarnation()) && !deletedShardIds.contains(info.id());
+                info.foundingIncarnations().contains(node.getIncarnation()) && !closedShardIds.contains(info.id());
         ShardFiles files = filesByShardId.computeIfAbsent(info.id(), id -> new ShardFiles(disk, id));
         Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, changeListener);
         shards.put(info.id(), shard);
@@ -107,15 +126,21 @@ final class ShardRegistry implements PeerHandler.Node {
         shard.getReplica().start();
     }
 
-    /** After a disk error, the next assignment tries again. */
-    private void deleteShard(int shardId) {
-        if (!deletingShardIds.add(shardId)) {
-            return;
-        }
-        deletedShardIds.add(shardId);
+    private void closeShard(int shardId) {
+        closedShardIds.add(shardId);
         Shard shard = shards.remove(shardId);
         if (shard != null) {
             shard.close();
+            Objects.requireNonNull(filesByShardId.get(shardId))
+                    .setErrorHandler(
+                            error -> LOGGER.warn("Disk error in closed shardId={}: {}", shardId, error.toString()));
+        }
+    }
+
+    /** After a disk error, the next assignment tries again. */
+    private void deleteFiles(int shardId) {
+        if (!deletingShardIds.add(shardId)) {
+            return;
         }
         ShardFiles files = Objects.requireNonNull(filesByShardId.get(shardId));
         files.setErrorHandler(error -> {
@@ -193,6 +218,29 @@ final class ShardRegistry implements PeerHandler.Node {
     @Nullable
     TopicInfo findTopic(int topicId) {
         return topicsById.get(topicId);
+    }
+
+    /** Null unless the shard is a loaded input shard. */
+    @Nullable
+    InputEnd findInputEnd(int shardId) {
+        Shard shard = shards.get(shardId);
+        ShardStore store = shard == null ? null : shard.getReplica().getStore();
+        if (shard == null || store == null || shard.getInfo().kind() != TopicKind.INPUT) {
+            return null;
+        }
+        PartitionTable partitions = store.getState().getPartitions();
+        Map<Integer, Long> endOffsets = new TreeMap<>();
+        for (TopicInfo topic : topicsById.values()) {
+            if (topic.shardIds().contains(shardId)) {
+                IntStream.range(0, topic.partitionCount())
+                        .filter(partition -> topic.findShardId(partition) == shardId)
+                        .forEach(partition -> endOffsets.put(
+                                partition, partitions.getNextOffset(partitions.findSlot(topic.id(), partition))));
+            }
+        }
+        LogPosition end = new LogPosition(
+                store.getState().getTerms().findLastTerm(), store.getLog().getEndPosition());
+        return new InputEnd(shardId, end, endOffsets);
     }
 
     Collection<Shard> getShards() {

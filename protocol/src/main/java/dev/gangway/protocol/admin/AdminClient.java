@@ -125,6 +125,10 @@ public final class AdminClient {
         return callLeader(AdminEndpoint.ABANDON_REPLICAS, request, NodeStatus.class);
     }
 
+    public DataLossReport acceptDataLoss(AdminRequest.AcceptDataLoss request) {
+        return callLeader(AdminEndpoint.ACCEPT_DATA_LOSS, request, DataLossReport.class);
+    }
+
     /** Returns the report of each coordinator that answers. It needs no leader. */
     public List<CoordinatorStatus> getCoordinatorStatuses() {
         return probeCoordinators().stream()

@@ -23,6 +23,7 @@ public enum AdminEndpoint {
     ABANDON_REPLICAS("commands/abandon-replicas"),
     CREATE_BACKUP("commands/create-backup"),
     ACCEPT_COORDINATORS("commands/accept-coordinators"),
+    ACCEPT_DATA_LOSS("commands/accept-data-loss"),
     FORCE_RECOVERY("commands/force-recovery");
 
     private static final String PREFIX = "/api/v1/";

@@ -40,5 +40,7 @@ public sealed interface AdminRequest {
 
     record DeleteTopic(String requestId, String name) implements AdminRequest {}
 
+    record AcceptDataLoss(String requestId) implements AdminRequest {}
+
     record ChangeNode(String requestId, String nodeId) implements AdminRequest {}
 }

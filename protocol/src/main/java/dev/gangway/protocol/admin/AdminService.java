@@ -75,4 +75,10 @@ public interface AdminService {
      * holds are lost. Fails with {@code CONFLICT} if the node is alive.
      */
     CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request);
+
+    /**
+     * Ends the wait of coordinators whose metadata is older than the log, or else that of every shard whose replicas are
+     * known to be incomplete. Fails with {@code CONFLICT} if nothing waits.
+     */
+    CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request);
 }

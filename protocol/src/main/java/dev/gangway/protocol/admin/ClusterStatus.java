@@ -1,6 +1,7 @@
 package dev.gangway.protocol.admin;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as the active coordinator sees it.
@@ -9,6 +10,9 @@ import java.util.List;
  * @param totalSlots of the workers that are alive and neither drained nor excluded
  * @param freeSlots what a new job can get
  * @param nodes coordinators, then log nodes, then workers
+ * @param waitingFor why the coordinators wait for missing metadata; null if they do not
+ * @param warnings conditions that an operator should end, such as a refused node
+ * @param lastDataLoss the report of the last {@code --accept-data-loss}
  */
 public record ClusterStatus(
         String clusterId,
@@ -19,4 +23,7 @@ public record ClusterStatus(
         int underReplicatedShardCount,
         int unavailableShardCount,
         List<NodeStatus> nodes,
-        List<ShardStatus> shards) {}
+        List<ShardStatus> shards,
+        @Nullable String waitingFor,
+        List<String> warnings,
+        @Nullable DataLossReport lastDataLoss) {}

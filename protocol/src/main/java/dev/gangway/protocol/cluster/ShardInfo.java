@@ -58,6 +58,22 @@ public record ShardInfo(
                 0);
     }
 
+    public ShardInfo withLeaderEpoch(long newLeaderEpoch) {
+        return new ShardInfo(
+                id,
+                kind,
+                jobId,
+                replicas,
+                leader,
+                leaderIncarnation,
+                newLeaderEpoch,
+                foundingIncarnations,
+                abandonedReplicas,
+                targetReplicas,
+                learners,
+                replicaSetVersion);
+    }
+
     public int countMajority() {
         return replicas.size() / 2 + 1;
     }

@@ -6,4 +6,8 @@ package dev.gangway.protocol.cluster;
  *
  * @param state the reader's watermark state at {@code offset}; opaque outside the source operator
  */
-public record SourceCheckpoint(int partition, long offset, byte[] state) {}
+public record SourceCheckpoint(int partition, long offset, byte[] state) {
+    public SourceCheckpoint limitOffset(long maxOffset) {
+        return new SourceCheckpoint(partition, Math.min(offset, maxOffset), state);
+    }
+}

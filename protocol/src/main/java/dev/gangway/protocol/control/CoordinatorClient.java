@@ -41,6 +41,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private Address address;
     private @Nullable Connection connection;
     private EventLoop.@Nullable Timer tickTimer;
+    private CoordinatorMessage.@Nullable Refused lastRefusal;
     private boolean idle;
     private int silentTickCount;
     private int failedConnectionCount;
@@ -96,6 +97,12 @@ public final class CoordinatorClient implements CoordinatorSession {
     private void handleMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.NotLeader notLeader) {
             reopenConnection(notLeader.leaderAddress());
+        } else if (message instanceof CoordinatorMessage.Refused refusal) {
+            if (!refusal.equals(lastRefusal)) {
+                LOG.warn("Coordinator {} refuses this node: {}", address, refusal.reason());
+            }
+            lastRefusal = refusal;
+            listener.onMessage(refusal);
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;

@@ -3,6 +3,7 @@ package dev.gangway.protocol.control;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.JobCommit;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.wire.MessageCodec;
@@ -25,10 +26,18 @@ public sealed interface CoordinatorMessage {
                     Abort.class,
                     Preload.class,
                     Reply.class,
-                    WarmUp.class));
+                    WarmUp.class,
+                    Refused.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
+
+    /**
+     * Answers a registration that gets no session.
+     *
+     * @param replaced another process has used the node id, so a log node's replicas may lack what it acknowledged
+     */
+    record Refused(String reason, boolean replaced) implements CoordinatorMessage {}
 
     /**
      * Begins a session, and keeps an otherwise silent one open.
@@ -45,11 +54,22 @@ public sealed interface CoordinatorMessage {
 
     /**
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.
-     * It reflects every commit that the coordinator has applied. A shard that it does not list is deleted.
+     * It reflects every commit that the coordinator has applied.
+     *
+     * @param metadataPosition of the committed metadata; the node stores it
      */
     record LogAssignment(
-            LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins, List<RecordedPosition> positions)
-            implements CoordinatorMessage {}
+            LogTopology topology,
+            List<JobCommit> jobs,
+            List<RetentionPin> pins,
+            List<RecordedPosition> positions,
+            MetadataPosition metadataPosition)
+            implements CoordinatorMessage {
+        public LogAssignment(
+                LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins, List<RecordedPosition> positions) {
+            this(topology, jobs, pins, positions, MetadataPosition.INITIAL);
+        }
+    }
 
     /** To log nodes, after each commit. */
     record Committed(JobCommit commit) implements CoordinatorMessage {}

@@ -2,7 +2,9 @@ package dev.gangway.protocol.control;
 
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.wire.MessageCodec;
@@ -43,6 +45,7 @@ public sealed interface NodeMessage {
      *
      * @param incarnation random for each process start
      * @param loopAddresses the shuffle address of each data loop
+     * @param clusterId of the worker's topology; null if it has none. A different cluster refuses the worker
      * @param topologyVersion of the newest topology that the worker has, or -1
      * @param attempts the attempts that the worker holds; the coordinator aborts the outdated ones
      */
@@ -54,6 +57,7 @@ public sealed interface NodeMessage {
             int slotCount,
             List<Address> loopAddresses,
             long memoryLimitBytes,
+            @Nullable String clusterId,
             long topologyVersion,
             List<Long> attempts)
             implements Registration {}
@@ -61,7 +65,9 @@ public sealed interface NodeMessage {
     /**
      * Opens a log node's session.
      *
-     * @param clusterId stored in the data directory; null if it is empty. A different cluster refuses the node
+     * @param metadata null if the data directory is empty. A different cluster refuses the node
+     * @param storedShardIds the shards that have files in the data directory
+     * @param hasOpenShards whether this process runs replicas
      */
     record RegisterLogNode(
             String nodeId,
@@ -70,7 +76,9 @@ public sealed interface NodeMessage {
             @Nullable String zone,
             Address address,
             Address kafkaAddress,
-            @Nullable String clusterId)
+            @Nullable MetadataCopy metadata,
+            List<Integer> storedShardIds,
+            boolean hasOpenShards)
             implements Registration {}
 
     /**
@@ -106,13 +114,15 @@ public sealed interface NodeMessage {
      * Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, and at once when a state or a fence changes.
      *
      * @param unreachablePeers log nodes that do not answer this one
+     * @param inputEnds of the replicas that recover or wait
      */
     record LogHeartbeat(
             long wallClockMs,
             long freeDiskBytes,
             long totalDiskBytes,
             List<ShardReport> shards,
-            List<String> unreachablePeers)
+            List<String> unreachablePeers,
+            List<InputEnd> inputEnds)
             implements NodeMessage {}
 
     /** Answers the {@link CoordinatorMessage.Probe} with {@code timeNs}. */

@@ -10,9 +10,20 @@ public sealed interface LogRequest {
     MessageCodec<LogRequest> CODEC = new MessageCodec<>(
             LogFormats.VERSION,
             List.of(LogFormats.APPEND, LogFormats.FETCH_INPUT, LogFormats.FETCH_CHANGELOG),
-            List.of(ResolveOffsets.class));
+            List.of(ResolveOffsets.class, Hello.class));
 
     long requestId();
+
+    /**
+     * The first message of a worker or log node on a connection. It has no response. An address can pass to another node,
+     * also one of another cluster, which then closes the connection.
+     */
+    record Hello(String clusterId, String recipientId) implements LogRequest {
+        @Override
+        public long requestId() {
+            return -1;
+        }
+    }
 
     /**
      * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record

@@ -48,6 +48,17 @@ public final class ConsensusGroup {
 
     record Snapshot(int commandCount, byte[] state) {}
 
+    /** The committed state at one instant, as in a copy of the coordinators' data directories. */
+    public static final class Backup {
+        private final List<byte[]> commands;
+        private final Snapshot snapshot;
+
+        private Backup(List<byte[]> commands, Snapshot snapshot) {
+            this.commands = commands;
+            this.snapshot = snapshot;
+        }
+    }
+
     ConsensusGroup(Simulator simulator, int replicaCount) {
         this.simulator = simulator;
         random = simulator.getRandom();
@@ -72,6 +83,21 @@ public final class ConsensusGroup {
     /** Elects a replica that is connected to a majority, possibly the current leader. */
     public void forceElection() {
         electLeader(List.copyOf(replicas.values()));
+    }
+
+    public Backup takeBackup() {
+        return new Backup(List.copyOf(committedCommands), snapshot);
+    }
+
+    /** Kills every coordinator, and replaces the committed state. */
+    public void restoreBackup(Backup backup) {
+        replicas.values().forEach(replica -> replica.getHost().killProcess());
+        leader = null;
+        term++;
+        proposals.clear();
+        committedCommands.clear();
+        committedCommands.addAll(backup.commands);
+        snapshot = backup.snapshot;
     }
 
     /** Commits a command that no leader has proposed. {@code factory} receives the committed commands. */

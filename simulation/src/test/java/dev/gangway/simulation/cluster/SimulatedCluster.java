@@ -32,6 +32,7 @@ public final class SimulatedCluster {
     private final Simulator simulator;
     private final ClusterShape shape;
     private final int workersPerHost;
+    private final String hostPrefix;
     private final ConsensusGroup consensus;
     private final List<SimulatedHost> coordinators;
     private final List<SimulatedHost> logNodes;
@@ -49,6 +50,12 @@ public final class SimulatedCluster {
 
     /** Each {@code workersPerHost} consecutive workers use one host name. Faults still apply to each by itself. */
     public SimulatedCluster(Simulator simulator, ClusterShape shape, int workersPerHost) {
+        this(simulator, shape, workersPerHost, "");
+    }
+
+    /** A second cluster in one simulator has a {@code hostPrefix}. Its log nodes' ids omit it. */
+    public SimulatedCluster(Simulator simulator, ClusterShape shape, int workersPerHost, String hostPrefix) {
+        this.hostPrefix = hostPrefix;
         this.workersPerHost = workersPerHost;
         this.simulator = simulator;
         this.shape = shape;
@@ -60,13 +67,13 @@ public final class SimulatedCluster {
         workers = addHosts("worker-", shape.workerCount());
         coordinators.forEach(host -> coordinatorAddresses.put(host.getName(), new Address(host.getName(), NODE_PORT)));
         coordinators.forEach(host -> host.start(this::runCoordinator));
-        logNodes.forEach(host -> host.start(this::runLogNode));
+        logNodes.forEach(host -> startLogNode(host, host.getName().substring(hostPrefix.length())));
         workers.forEach(host -> host.start(this::runWorker));
     }
 
     private List<SimulatedHost> addHosts(String prefix, int count) {
         return IntStream.range(0, count)
-                .mapToObj(index -> simulator.addHost(prefix + index))
+                .mapToObj(index -> simulator.addHost(hostPrefix + prefix + index))
                 .toList();
     }
 
@@ -81,14 +88,19 @@ public final class SimulatedCluster {
                 nodeId, new Endpoint<>(simulator, process, environment.loop(), coordinator.getAdminService()));
     }
 
-    private void runLogNode(SimulatedProcess process) {
-        String nodeId = process.getHost().getName();
+    /** Starts a log node of this cluster on any host. */
+    public void startLogNode(SimulatedHost host, String nodeId) {
+        host.start(process -> runLogNode(process, nodeId));
+    }
+
+    private void runLogNode(SimulatedProcess process, String nodeId) {
+        String hostName = process.getHost().getName();
         Environment environment = process.createEnvironment();
         var config = new LogNodeConfig(
                         nodeId,
-                        nodeId,
-                        new Address(nodeId, NODE_PORT),
-                        new Address(nodeId, KAFKA_PORT),
+                        hostName,
+                        new Address(hostName, NODE_PORT),
+                        new Address(hostName, KAFKA_PORT),
                         List.copyOf(coordinatorAddresses.values()))
                 .withSegmentBytes(shape.segmentBytes())
                 .withCacheBytes(shape.cacheBytes());
@@ -96,7 +108,8 @@ public final class SimulatedCluster {
         logNode.start();
         // The previous process may be the only one that has seen the newest topology.
         refreshTopology();
-        logEndpoints.put(nodeId, new Endpoint<>(simulator, process, environment.loop(), logNode.getPartitionService()));
+        logEndpoints.put(
+                hostName, new Endpoint<>(simulator, process, environment.loop(), logNode.getPartitionService()));
     }
 
     private void runWorker(SimulatedProcess process) {
@@ -174,8 +187,14 @@ public final class SimulatedCluster {
                 .orElseThrow();
     }
 
+    /** The newest process on the host that the topology names for {@code nodeId}. */
     public Endpoint<PartitionService> getLogEndpoint(String nodeId) {
-        return logEndpoints.get(nodeId);
+        return topology.nodes().stream()
+                .filter(node -> node.id().equals(nodeId)
+                        && logEndpoints.containsKey(node.address().host()))
+                .map(node -> logEndpoints.get(node.address().host()))
+                .findFirst()
+                .orElse(logEndpoints.getOrDefault(hostPrefix + nodeId, logEndpoints.get(nodeId)));
     }
 
     /** A coordinator that believes that it leads, or else any. */

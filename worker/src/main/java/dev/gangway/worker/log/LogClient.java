@@ -39,6 +39,7 @@ public final class LogClient {
     private final Map<Address, NodeConnection> connectionsByAddress = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
+    private String clusterId = "";
     private long topologyVersion = -1;
     private long nextRequestId;
 
@@ -56,6 +57,7 @@ public final class LogClient {
             return;
         }
         topologyVersion = topology.version();
+        clusterId = topology.clusterId();
         topicsById.clear();
         topology.topics().forEach(topic -> topicsById.put(topic.id(), topic));
         leadersByShardId.clear();
@@ -179,7 +181,7 @@ public final class LogClient {
                 scheduleRetry();
             } else {
                 connectionsByAddress
-                        .computeIfAbsent(leader.address(), NodeConnection::new)
+                        .computeIfAbsent(leader.address(), address -> new NodeConnection(address, leader.id()))
                         .sendRequest(request);
             }
         }
@@ -221,9 +223,11 @@ public final class LogClient {
         final Connection connection;
         long lastActivityNs;
 
-        NodeConnection(Address address) {
+        NodeConnection(Address address, String nodeId) {
             this.address = address;
             connection = environment.network().connect(address, this);
+            connection.sendFrame(
+                    LogRequest.CODEC.encodeMessage(getAllocator(), new LogRequest.Hello(clusterId, nodeId)));
         }
 
         void sendRequest(Request request) {

@@ -27,7 +27,7 @@ record SampleLog(Connection connection, ByteBufAllocator allocator, SampleInput 
             sendResponse(new LogResponse.Offsets(requestId, offsets, offsets), Unpooled.EMPTY_BUFFER);
         } else if (request instanceof LogRequest.Append) {
             sendResponse(new LogResponse.Appended(requestId), Unpooled.EMPTY_BUFFER);
-        } else {
+        } else if (request instanceof LogRequest.FetchChangelog) {
             sendResponse(new LogResponse.Changelog(requestId, true), Unpooled.EMPTY_BUFFER);
         }
     }

@@ -1,0 +1,81 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.LogWitnesses;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Rollback;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.DataLossReport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends the waits for lost data with the operator's consent. A refusal is an {@link AdminException}. */
+final class DataLossOperations {
+    private static final Logger LOG = LoggerFactory.getLogger(DataLossOperations.class);
+
+    private final LeaderClock clock;
+    private final Membership membership;
+    private final LogWitnesses witnesses;
+
+    DataLossOperations(LeaderClock clock, Membership membership) {
+        this.clock = clock;
+        this.membership = membership;
+        witnesses = membership.getWitnesses();
+    }
+
+    void acceptDataLoss(Transaction transaction) {
+        if (witnesses.isCollecting()) {
+            throw new AdminException(Kind.UNAVAILABLE, "log nodes are still registering with a new active coordinator");
+        }
+        Rollback rollback = transaction.getMetadata().getLossRecords().getRollback();
+        if (rollback != null) {
+            recordReport(
+                    transaction,
+                    new RollbackRecovery(transaction)
+                            .acceptRollback(rollback, witnesses.getCopies(), clock.getWallClockMs()));
+            return;
+        }
+        ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
+        recovery.acceptKnownLosses();
+        if (!recordReport(transaction, recovery.createReport(clock.getWallClockMs()))) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "nothing waits for lost data. If a shard waits for a log node that will not return, use `node abandon`");
+        }
+    }
+
+    /** Follows the changes that abandon {@code nodeId}. */
+    void acceptAbandonedReplicas(Transaction transaction, String nodeId) {
+        ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
+        recovery.acceptAbandonedReplicas(nodeId);
+        recordReport(transaction, recovery.createReport(clock.getWallClockMs()));
+    }
+
+    /** Refuses a command other than the consent while the metadata is known to be old. */
+    void requireCurrentMetadata() {
+        Rollback rollback = witnesses.findRollback();
+        if (rollback != null) {
+            throw new AdminException(Kind.CONFLICT, rollback.describeWait());
+        }
+    }
+
+    /** Refuses a command that allocates ids, until the log has confirmed that they are unused. */
+    void requireConfirmedMetadata() {
+        if (!witnesses.isConfirmed()) {
+            throw new AdminException(Kind.UNAVAILABLE, "no shard has a majority of its log nodes registered");
+        }
+    }
+
+    /** Returns false, and records nothing, if {@code report} has no loss. */
+    private static boolean recordReport(Transaction transaction, DataLossReport report) {
+        if (report.losses().isEmpty()) {
+            return false;
+        }
+        LOG.warn("The operator accepts the loss of data: {}", report);
+        transaction.addChange(new Change.RecordDataLoss(report));
+        return true;
+    }
+}

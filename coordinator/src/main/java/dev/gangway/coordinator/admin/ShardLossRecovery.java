@@ -1,0 +1,160 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.JobTransitions;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
+import dev.gangway.protocol.cluster.InputEnd;
+import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
+import dev.gangway.protocol.cluster.RecoveryReport;
+import dev.gangway.protocol.cluster.RecoveryReport.Wait;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Builds the command with which shards continue from what their replicas still hold. An input shard then assigns its
+ * lost offsets again, so the same command moves the jobs that had read them back to the shard's end.
+ */
+final class ShardLossRecovery {
+    private final Transaction transaction;
+    private final Metadata metadata;
+    private final Membership membership;
+    private final ShardHealth health;
+    private final List<String> losses = new ArrayList<>();
+    private final List<AffectedJob> affectedJobs = new ArrayList<>();
+
+    ShardLossRecovery(Transaction transaction, Membership membership) {
+        this.transaction = transaction;
+        this.membership = membership;
+        metadata = transaction.getMetadata();
+        health = new ShardHealth(membership);
+    }
+
+    /** Covers the shards whose replicas all answer, and are known to be incomplete. */
+    void acceptKnownLosses() {
+        for (ShardInfo shard : List.copyOf(metadata.getShards())) {
+            if (findLeaderReport(shard).waitsFor().needsConsent()) {
+                acceptLoss(shard);
+            }
+        }
+    }
+
+    /** Covers the waiting shards of which {@code nodeId}, which is now abandoned, was the last missing replica. */
+    void acceptAbandonedReplicas(String nodeId) {
+        for (ShardInfo shard : List.copyOf(metadata.getShards())) {
+            if (shard.abandonedReplicas().contains(nodeId)
+                    && findLeaderReport(shard).waitsFor() != Wait.NONE
+                    && listRemainingReplicas(shard).stream().allMatch(id -> health.findReport(shard, id) != null)) {
+                acceptLoss(shard);
+            }
+        }
+    }
+
+    DataLossReport createReport(long timeMs) {
+        return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    private void acceptLoss(ShardInfo shard) {
+        RecoveryReport report = findLeaderReport(shard);
+        List<TopicInfo> topics = metadata.getTopics().stream()
+                .map(Topic::info)
+                .filter(topic -> topic.shardIds().contains(shard.id()))
+                .toList();
+        boolean sealed = report.waitsFor() == Wait.SEALED_SEGMENTS;
+        String amount = report.lostBytes() > 0
+                ? report.lostBytes() + (sealed ? " bytes and all older records" : " bytes at the end")
+                : "possibly the last second";
+        losses.add(amount + " of shard " + shard.id() + " ("
+                + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")");
+        long leaderEpoch = shard.leaderEpoch() + 1;
+        LogPosition recorded =
+                metadata.getLossRecords().getShardPosition(shard.id()).position();
+        transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
+        transaction.addChange(
+                new Change.PutShardPositions(List.of(new RecordedPosition(shard.id(), recorded, leaderEpoch))));
+        List<Job> jobs = metadata.getJobs().stream()
+                .filter(job -> !job.state().hasEnded())
+                .toList();
+        for (Job job : jobs) {
+            boolean reads = topics.stream()
+                    .anyMatch(topic -> topic.id() == job.definition().inputTopicId());
+            if (reads && sealed) {
+                addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
+            } else if (reads) {
+                rewindJob(job, shard);
+            } else if (job.id() == shard.jobId()) {
+                addEffect(
+                        job,
+                        "has lost " + (shard.kind() == TopicKind.OUTPUT ? "rows" : "state") + " in shard " + shard.id()
+                                + ", and fails if it needs what it cannot compute again");
+            }
+        }
+    }
+
+    private void rewindJob(Job job, ShardInfo shard) {
+        Map<Integer, Long> endOffsets = findEnd(shard).endOffsets();
+        long lostCount = 0;
+        for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
+            lostCount +=
+                    Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
+        }
+        transaction.addChange(new Change.RewindInput(job.id(), endOffsets));
+        JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
+        addEffect(
+                job,
+                (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
+                        + shard.id() + ": their rows stay, and it reads the new records at their offsets");
+    }
+
+    /** The end of the log that the election will adopt. */
+    private InputEnd findEnd(ShardInfo shard) {
+        return listRemainingReplicas(shard).stream()
+                .map(nodeId -> readEnd(shard, nodeId))
+                .max(Comparator.comparing(InputEnd::position))
+                .orElseThrow();
+    }
+
+    private InputEnd readEnd(ShardInfo shard, String nodeId) {
+        LogSession session = membership.findLiveLogNode(nodeId);
+        return (session == null ? List.<InputEnd>of() : session.getHeartbeat().inputEnds())
+                .stream()
+                        .filter(end -> end.shardId() == shard.id())
+                        .findFirst()
+                        .orElseThrow(() -> new AdminException(
+                                Kind.UNAVAILABLE,
+                                "log node " + nodeId + " has not reported the end of shard " + shard.id()));
+    }
+
+    private RecoveryReport findLeaderReport(ShardInfo shard) {
+        ShardReport report = health.findReport(shard, shard.leader());
+        return report == null ? RecoveryReport.NONE : report.recovery();
+    }
+
+    private static List<String> listRemainingReplicas(ShardInfo shard) {
+        return shard.replicas().stream()
+                .filter(nodeId -> !shard.abandonedReplicas().contains(nodeId))
+                .toList();
+    }
+
+    private void addEffect(Job job, String effect) {
+        affectedJobs.add(new AffectedJob(job.spec().name(), effect));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Rollback;
+import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the metadata with the copies that log nodes present during one term.
+ *
+ * <ol>
+ *   <li>A copy that the metadata's history does not contain stops the term's timers, and is proposed as a {@link
+ *       Rollback}.
+ *   <li>A deposed leader is behind the log too, but cannot commit that proposal.
+ *   <li>A term whose metadata has a rollback accepts no node. It only collects the copies, from which the operator's
+ *       consent restores the topology.
+ * </ol>
+ */
+public final class LogWitnesses {
+    private static final Logger LOG = LoggerFactory.getLogger(LogWitnesses.class);
+
+    /** Every running log node tries the active coordinator within this time. */
+    private static final long COLLECTION_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(AwaitedNodes.GRACE_MS);
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final long termStartNs;
+    private final Map<String, MetadataCopy> copiesByNodeId = new TreeMap<>();
+    private final Set<String> registeredNodeIds = new HashSet<>();
+    private boolean confirmed;
+
+    LogWitnesses(LeaderClock clock, MetadataStore store) {
+        this.clock = clock;
+        this.store = store;
+        termStartNs = clock.getNanoTime();
+        if (findRollback() != null) {
+            clock.stop();
+        }
+    }
+
+    /** The rollback that this term has proposed, or that is committed. */
+    public @Nullable Rollback findRollback() {
+        Rollback proposed = store.getProposed().getLossRecords().getRollback();
+        return proposed != null
+                ? proposed
+                : store.getCommitted().getLossRecords().getRollback();
+    }
+
+    /**
+     * Whether ids may be allocated: a majority of some shard's replicas has registered and not contradicted the
+     * metadata. Before that no shard can work, so waiting costs nothing.
+     */
+    public boolean isConfirmed() {
+        Collection<ShardInfo> shards = store.getCommitted().getShards();
+        confirmed = confirmed || shards.isEmpty() || shards.stream().anyMatch(this::hasRegisteredMajority);
+        return confirmed && findRollback() == null;
+    }
+
+    /** Whether running log nodes may not yet have presented their copies. */
+    public boolean isCollecting() {
+        return clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS;
+    }
+
+    public Collection<MetadataCopy> getCopies() {
+        return Collections.unmodifiableCollection(copiesByNodeId.values());
+    }
+
+    /** {@code registration} is that of a node of this cluster. */
+    void checkRegistration(NodeMessage.RegisterLogNode registration) {
+        registeredNodeIds.add(registration.nodeId());
+        MetadataCopy copy = registration.metadata();
+        if (copy == null) {
+            return;
+        }
+        copiesByNodeId.put(registration.nodeId(), copy);
+        Metadata metadata = store.getCommitted();
+        boolean contained = metadata.getLossRecords().getHistory().containsPosition(copy.position())
+                && copy.topology().version() <= metadata.getTopologyVersion()
+                && registration.storedShardIds().stream().allMatch(shardId -> shardId < metadata.getNextShardId());
+        if (!contained && findRollback() == null) {
+            MetadataPosition position = metadata.getLossRecords().getPosition();
+            Rollback rollback = new Rollback(
+                    registration.nodeId(), copy.position(), copy.topology().version(), position);
+            clock.stop();
+            store.proposeChanges(
+                    List.of(new Change.RecordRollback(rollback)), () -> LOG.error("{}", rollback.describeWait()));
+        }
+    }
+
+    private boolean hasRegisteredMajority(ShardInfo shard) {
+        return shard.replicas().stream().filter(registeredNodeIds::contains).count()
+                >= Math.min(
+                        shard.countMajority(),
+                        shard.replicas().size() - shard.abandonedReplicas().size());
+    }
+}

@@ -1,0 +1,94 @@
+package dev.gangway.coordinator.metadata;
+
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
+import dev.gangway.protocol.cluster.ShardDeletions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the {@link Metadata} that tells lost data from data that was deleted or never existed. */
+public final class LossRecords {
+    private final Map<Integer, RecordedPosition> positionsByShardId = new TreeMap<>();
+    private MetadataHistory history = MetadataHistory.INITIAL;
+    private ShardDeletions deletions = ShardDeletions.NONE;
+    private @Nullable Rollback rollback;
+    private @Nullable DataLossReport lastReport;
+
+    /** The stored form. */
+    record Stored(
+            MetadataHistory history,
+            ShardDeletions deletions,
+            List<RecordedPosition> shardPositions,
+            @Nullable Rollback rollback,
+            @Nullable DataLossReport lastReport) {}
+
+    void restoreFrom(Stored stored) {
+        history = stored.history();
+        deletions = stored.deletions();
+        stored.shardPositions().forEach(this::putShardPosition);
+        rollback = stored.rollback();
+        lastReport = stored.lastReport();
+    }
+
+    Stored toStored() {
+        return new Stored(history, deletions, listShardPositions(), rollback, lastReport);
+    }
+
+    public MetadataHistory getHistory() {
+        return history;
+    }
+
+    public MetadataPosition getPosition() {
+        return history.position();
+    }
+
+    public ShardDeletions getDeletions() {
+        return deletions;
+    }
+
+    public RecordedPosition getShardPosition(int shardId) {
+        return positionsByShardId.getOrDefault(shardId, new RecordedPosition(shardId, LogPosition.NONE, 0));
+    }
+
+    public List<RecordedPosition> listShardPositions() {
+        return List.copyOf(positionsByShardId.values());
+    }
+
+    /** Present until the operator accepts the loss. Meanwhile the coordinators decide and publish nothing. */
+    public @Nullable Rollback getRollback() {
+        return rollback;
+    }
+
+    public @Nullable DataLossReport getLastReport() {
+        return lastReport;
+    }
+
+    void putShardPosition(RecordedPosition position) {
+        positionsByShardId.put(position.shardId(), position);
+    }
+
+    void recordShardDeletion(int shardId) {
+        deletions = deletions.addShard(shardId);
+        positionsByShardId.remove(shardId);
+    }
+
+    void setHistory(MetadataHistory newHistory) {
+        history = newHistory;
+    }
+
+    void setDeletions(ShardDeletions newDeletions) {
+        deletions = newDeletions;
+    }
+
+    void setRollback(@Nullable Rollback newRollback) {
+        rollback = newRollback;
+    }
+
+    void setLastReport(DataLossReport report) {
+        lastReport = report;
+    }
+}

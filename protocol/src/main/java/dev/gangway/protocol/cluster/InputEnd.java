@@ -1,0 +1,10 @@
+package dev.gangway.protocol.cluster;
+
+import java.util.Map;
+
+/**
+ * Where one replica of an input shard ends. Offsets from there on are assigned again if the shard continues from it.
+ *
+ * @param endOffsets by partition
+ */
+public record InputEnd(int shardId, LogPosition position, Map<Integer, Long> endOffsets) {}

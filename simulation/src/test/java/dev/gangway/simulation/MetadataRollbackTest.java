@@ -1,0 +1,195 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static dev.gangway.simulation.RecoveryFixture.hasShardFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.cluster.ConsensusGroup;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All coordinators restart from metadata that is older than the log. */
+class MetadataRollbackTest {
+    private static final String NEW_TOPIC = "newer";
+
+    private final RecoveryFixture fixture = new RecoveryFixture(4);
+    private final SimulatedCluster cluster = fixture.cluster;
+
+    @ParameterizedTest(name = "logLosesPower={0}")
+    @ValueSource(booleans = {false, true})
+    void coordinatorsThatLackOnlyCommitsWaitUntilTheirNewestDirectoriesReturn(boolean logLosesPower) {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.produceRecords(TOPIC, 5);
+        fixture.verifyRecords();
+        ConsensusGroup.Backup newest = cluster.getConsensus().takeBackup();
+        LogTopology topology = cluster.refreshTopology();
+        restoreCoordinators(backup);
+        if (logLosesPower) {
+            cluster.getLogNodes().forEach(SimulatedHost::cutPower);
+            cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        }
+
+        assertThat(awaitRollback()).contains("older than the log", "log node log-", "--accept-data-loss");
+        fixture.runForSeconds(10);
+        cluster.getConsensus().forceElection();
+        assertThat(fixture.getJob(JOB).reason()).contains("older than the log");
+        assertThat(fixture.readRefusal((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, TOPIC))))
+                .contains("older than the log");
+        assertThat(cluster.refreshTopology()).isEqualTo(topology);
+
+        restoreCoordinators(newest);
+        assertThat(fixture.awaitReplication().waitingFor()).isNull();
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void rollbackIsNoticedAfterTheCoordinatorsHaveCommittedMoreThanTheyLost() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(backup);
+        for (int index = 0; index < 30; index++) {
+            fixture.callAdmin((service, id) -> service.undrainNode(new AdminRequest.ChangeNode(id, "log-0")));
+        }
+        cluster.getConsensus().forceElection();
+        fixture.runForSeconds(1);
+
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        awaitRollback();
+        fixture.acceptDataLoss();
+        fixture.awaitReplication();
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC);
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void noAttemptBeginsBeforeTheLogHasConfirmedTheMetadata() {
+        fixture.submitJob(JOB);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        long attempt = fixture.getJob(JOB).attempt();
+        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(3);
+        cluster.getLogNodes()
+                .forEach(log -> cluster.getCoordinators()
+                        .forEach(coordinator -> fixture.simulator.getNetwork().cutLink(log, coordinator)));
+        restoreCoordinators(backup);
+        fixture.runForSeconds(10);
+
+        assertThat(fixture.getJob(JOB).attempt()).isEqualTo(attempt);
+    }
+
+    @Test
+    void consentKeepsNewerTopicsRepeatsDeletionsAndReusesNoId() {
+        fixture.createTopic("deleted");
+        fixture.submitJob("canceled");
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.cancelJob(new AdminRequest.ChangeJob(id, "canceled")));
+        fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, "deleted")));
+        fixture.createTopic(NEW_TOPIC);
+        fixture.submitJob("forgotten");
+        fixture.produceRecords(NEW_TOPIC, 1);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.verifyRecords();
+        LogTopology lost = cluster.refreshTopology();
+        restoreCoordinators(backup);
+        awaitRollback();
+
+        DataLossReport report = fixture.acceptDataLoss();
+
+        assertThat(String.join("\n", report.losses())).contains(NEW_TOPIC, "forgotten-unique");
+        assertThat(report.jobs()).extracting(DataLossReport.AffectedJob::name).containsExactly("canceled");
+        assertThat(fixture.awaitReplication().lastDataLoss()).isEqualTo(report);
+        assertThat(fixture.getJob("canceled").state()).isEqualTo(JobState.CANCELED);
+        assertThat(fixture.listTopicNames())
+                .contains(NEW_TOPIC, "forgotten-unique")
+                .doesNotContain("deleted");
+        fixture.createTopic("last");
+        TopicInfo last = cluster.getTopic("last");
+        assertThat(lost.topics()).allMatch(topic -> topic.id() < last.id());
+        assertThat(lost.shards()).allMatch(shard -> shard.id() < last.shardIds().get(0));
+        assertThat(fixture.findEndOffset("last", 0)).isZero();
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void shardThatOnlyAnAbsentNodeKnewIsKeptAndItsIdIsNotReused() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.undrainNode(new AdminRequest.ChangeNode(id, "log-0")));
+        fixture.runForSeconds(1);
+        List<SimulatedDisk.Snapshot> oldDisks = cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        int shardId = cluster.getTopic(NEW_TOPIC).shardIds().get(0);
+        SimulatedHost absent = fixture.getLogNode(3);
+        assertThat(hasShardFiles(absent, shardId)).isTrue();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(backup);
+        for (int index = 0; index < 3; index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+        awaitRollback();
+        fixture.acceptDataLoss();
+        fixture.createTopic("last");
+
+        absent.restartProcess();
+        fixture.awaitReplication();
+        fixture.runForSeconds(3);
+
+        assertThat(cluster.getTopic("last").shardIds()).doesNotContain(shardId);
+        assertThat(hasShardFiles(absent, shardId)).isTrue();
+        assertThat(fixture.getStatus().warnings()).anyMatch(warning -> warning.contains("log-3 keeps the files"));
+    }
+
+    @Test
+    void oldLogDiskLosesTheShardOfADeletedTopicAndCausesNoWait() {
+        fixture.produceRecords(TOPIC, 1);
+        int shardId = cluster.getTopic(TOPIC).shardIds().get(0);
+        SimulatedHost host = fixture.getLogNode(0);
+        SimulatedDisk.Snapshot oldDisk = host.getDisk().takeSnapshot();
+        fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, TOPIC)));
+        fixture.runForSeconds(2);
+        assertThat(hasShardFiles(host, shardId)).isFalse();
+
+        host.killProcess();
+        host.getDisk().restoreSnapshot(oldDisk);
+        assertThat(hasShardFiles(host, shardId)).isTrue();
+        host.restartProcess();
+        fixture.runForSeconds(3);
+
+        assertThat(hasShardFiles(host, shardId)).isFalse();
+        assertThat(fixture.getStatus().waitingFor()).isNull();
+        assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
+                .contains("nothing waits");
+    }
+
+    private void restoreCoordinators(ConsensusGroup.Backup backup) {
+        cluster.getConsensus().restoreBackup(backup);
+        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+    }
+
+    private String awaitRollback() {
+        return fixture.waitUntil(status -> status.waitingFor() != null).waitingFor();
+    }
+}

@@ -1,0 +1,201 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.client.AdminSession;
+import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelConsumers;
+import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.simulation.scenario.ClusterShape;
+import dev.gangway.worker.task.Experiments;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
+/** A small cluster, and the steps from which the tests of lost and foreign data are built. */
+final class RecoveryFixture {
+    static final String TOPIC = "events";
+    static final String JOB = "job";
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    final Simulator simulator;
+    final SimulatedCluster cluster;
+    final History history = new History();
+
+    private final AdminSession admin;
+    private long lastProducerId;
+
+    RecoveryFixture(int logNodeCount) {
+        this(new Simulator(1), logNodeCount, "");
+        runForSeconds(3);
+        createTopic(TOPIC);
+    }
+
+    /** Runs no simulated time, so that the caller can still replace the disks. */
+    RecoveryFixture(Simulator simulator, int logNodeCount, String hostPrefix) {
+        this.simulator = simulator;
+        ClusterShape shape = new ClusterShape(
+                3,
+                logNodeCount,
+                2,
+                1,
+                8,
+                ClusterShape.AMPLE_MEMORY_BYTES,
+                16 << 10,
+                1 << 20,
+                50,
+                60_000,
+                true,
+                Experiments.NONE);
+        cluster = new SimulatedCluster(simulator, shape, 1, hostPrefix);
+        admin = new AdminSession(cluster, hostPrefix + "request");
+        lastProducerId = hostPrefix.isEmpty() ? 0 : 1_000;
+    }
+
+    void runForSeconds(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+
+    SimulatedHost getLogNode(int index) {
+        return cluster.getLogNodes().get(index);
+    }
+
+    <T> T callAdmin(BiFunction<AdminService, String, CompletableFuture<T>> call) {
+        return admin.awaitResult(call, TIMEOUT);
+    }
+
+    /** Returns the message with which the active coordinator refuses {@code call}. */
+    String readRefusal(BiFunction<AdminService, String, CompletableFuture<?>> call) {
+        CompletableFuture<?> result = call.apply(cluster.chooseAdminEndpoint().service(), "refused");
+        simulator.runUntil(result::isDone, TIMEOUT);
+        Throwable failure = result.handle((value, error) -> error).join();
+        assertThat(failure).isInstanceOf(AdminException.class);
+        return failure.getMessage();
+    }
+
+    /** The topic has one shard. */
+    void createTopic(String name) {
+        callAdmin((service, requestId) ->
+                service.createTopic(new AdminRequest.CreateTopic(requestId, name, 2, null, null, null)));
+    }
+
+    List<String> listTopicNames() {
+        return callAdmin((service, requestId) -> service.listTopics()).stream()
+                .map(TopicStatus::name)
+                .toList();
+    }
+
+    void submitJob(String name) {
+        JobSpec spec = new JobSpec(
+                name,
+                2,
+                1,
+                4,
+                new JobSpec.Source(
+                        TOPIC,
+                        JobSpec.Format.JSON,
+                        null,
+                        "event_time",
+                        50,
+                        400,
+                        2_000,
+                        45_000,
+                        JobSpec.Mode.LIVE,
+                        JobSpec.Source.EARLIEST),
+                new JobSpec.Deduplicate("event_id", 2_000, name + "-unique"),
+                List.of(),
+                name + "-exceptions");
+        callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, spec)));
+    }
+
+    JobStatus getJob(String name) {
+        return callAdmin((service, requestId) -> service.getJobStatus(name));
+    }
+
+    /** Waits until the job has shown the rows of all input so far. */
+    void awaitJobProgress() {
+        long timeMs = simulator.getCurrentTimeMs();
+        waitUntil(status -> getJob(JOB).committedWatermark() >= timeMs);
+    }
+
+    ClusterStatus getStatus() {
+        return callAdmin((service, requestId) -> service.getClusterStatus());
+    }
+
+    ClusterStatus waitUntil(Predicate<ClusterStatus> condition) {
+        long deadlineNs = simulator.getElapsedNs() + TIMEOUT.toNanos();
+        while (true) {
+            ClusterStatus status = getStatus();
+            if (condition.test(status)) {
+                return status;
+            }
+            assertThat(simulator.getElapsedNs())
+                    .as(() -> "timeout in " + status + " with " + callAdmin((service, requestId) -> service.listJobs()))
+                    .isLessThan(deadlineNs);
+            simulator.runFor(Duration.ofMillis(100));
+        }
+    }
+
+    ClusterStatus awaitReplication() {
+        return waitUntil(status -> status.unavailableShardCount() == 0 && status.underReplicatedShardCount() == 0);
+    }
+
+    DataLossReport acceptDataLoss() {
+        return callAdmin((service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
+    }
+
+    /** Returns when every record is acknowledged and in {@link #history}. */
+    void produceRecords(String topic, int seconds) {
+        produceRecords(topic, seconds, history);
+    }
+
+    void produceRecords(String topic, int seconds, History target) {
+        ModelProducer producer = new ModelProducer(
+                cluster,
+                target,
+                new ProducerSettings(++lastProducerId, topic, ProducerSettings.Traffic.STEADY, 1_000),
+                new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true));
+        runForSeconds(seconds);
+        producer.endSchedule();
+        simulator.runUntil(producer::isClosed, TIMEOUT);
+    }
+
+    /** Reads every topic, and fails if a record of {@link #history} is missing or has changed. */
+    void verifyRecords() {
+        ModelConsumers consumers = new ModelConsumers(cluster, history);
+        consumers.finishReading();
+        simulator.runUntil(consumers::isFinished, TIMEOUT);
+    }
+
+    /** -1 if no leader serves the partition. */
+    long findEndOffset(String topicName, int partition) {
+        TopicInfo topic = cluster.getTopic(topicName);
+        PartitionService.OffsetRange range = cluster.getLogEndpoint(
+                        cluster.getShard(topic, partition).leader())
+                .service()
+                .getOffsetRange(topic.id(), partition);
+        return range.status() == PartitionService.Status.OK ? range.endOffset() : -1;
+    }
+
+    static boolean hasShardFiles(SimulatedHost host, int shardId) {
+        return host.getDisk().listFiles().stream().anyMatch(path -> path.startsWith("shards/" + shardId + "/"));
+    }
+}
