@@ -171,4 +171,4 @@ def main() -> int:
         options.data_parent, lambda directory, cleanup: Benchmark(options, directory, cleanup).run_benchmark()
     )
     print(format_summary(summary))
-    return 1 if summary["verdict"] == "MISMATCH" or summary["load"]["failed_count"] else 0
+    return 1 if summary["verdict"] in ("MISMATCH", "LATE_UNEXPLAINED") or summary["load"]["failed_count"] else 0

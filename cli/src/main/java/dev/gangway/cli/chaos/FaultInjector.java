@@ -61,10 +61,16 @@ final class FaultInjector {
         }
         steps.sort(Comparator.comparingLong(Step::timeMs));
         long startNs = System.nanoTime();
+        long startMs = System.currentTimeMillis();
         for (Step step : steps) {
             LockSupport.parkNanos(startNs + TimeUnit.MILLISECONDS.toNanos(step.timeMs()) - System.nanoTime());
             if (step.endsFault()) {
                 endFault(step.fault().kind(), step.node().id());
+                if (step.node().role() == NodeRole.LOG) {
+                    run.recordOutage(
+                            step.fault().kind() == Fault.Kind.PAUSE,
+                            startMs + step.fault().startMs());
+                }
             } else {
                 startFault(step.fault().kind(), step.node());
             }

@@ -40,6 +40,7 @@ public final class VerifiedRun implements AutoCloseable {
     private final PrintWriter stdout;
     private final Path directory = Files.createTempDirectory("gangway-");
     private final Path faultsFile = directory.resolve("faults.txt");
+    private final Path outagesFile = directory.resolve("outages.txt");
     private final Path stopFile = directory.resolve("stop-load");
     private final LocalCluster cluster;
     private final AdminClient client;
@@ -106,7 +107,8 @@ public final class VerifiedRun implements AutoCloseable {
                 "--warm-up=" + WARM_UP.toMillis() + "ms",
                 "--ready-file=" + readyFile,
                 "--load-report=" + getLoadReportFile(),
-                "--faults-file=" + faultsFile);
+                "--faults-file=" + faultsFile,
+                "--outages-file=" + outagesFile);
         waitForStep("the verifier to start", () -> Files.exists(readyFile));
     }
 
@@ -140,11 +142,16 @@ public final class VerifiedRun implements AutoCloseable {
 
     /** Makes the verifier report the stall and the catch-up of a fault that begins now. */
     public void recordFault(String label) throws IOException {
-        Files.writeString(
-                faultsFile,
-                System.currentTimeMillis() + " " + label + "\n",
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
+        appendLine(faultsFile, System.currentTimeMillis() + " " + label);
+    }
+
+    /** Tells the verifier that a log node was silent, or refused connections, from {@code startMs} until now. */
+    public void recordOutage(boolean wasSilent, long startMs) throws IOException {
+        appendLine(outagesFile, (wasSilent ? "silence " : "refusal ") + startMs + " " + System.currentTimeMillis());
+    }
+
+    private static void appendLine(Path file, String line) throws IOException {
+        Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
     /** Ends the load, prints the verifier's report, and returns its exit code. */

@@ -110,6 +110,7 @@ public final class OutputCheck {
                         source.maxOutOfOrdernessMs(),
                         source.maxClockSkewMs(),
                         source.producerTimeoutMs(),
+                        source.failoverTimeoutMs(),
                         source.mode() == JobSpec.Mode.BACKFILL,
                         Job.Source.EARLIEST),
                 deduplicate == null

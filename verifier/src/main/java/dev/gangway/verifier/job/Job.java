@@ -22,6 +22,7 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
             long maxOutOfOrdernessMs,
             long maxClockSkewMs,
             long producerTimeoutMs,
+            long failoverTimeoutMs,
             boolean isBackfill,
             long startFromMs) {
         public static final long EARLIEST = Long.MIN_VALUE;
@@ -37,7 +38,20 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
             List<String> countFields,
             long slideMs,
             boolean emitsEveryWindow,
-            String outputTopic) {}
+            String outputTopic) {
+        public long findLargestSizeMs() {
+            return sizesMs.stream().reduce(0L, Math::max);
+        }
+
+        public long findNextWindowEnd(long timeMs) {
+            return timeMs - Math.floorMod(timeMs, slideMs) + slideMs;
+        }
+    }
+
+    /** Whether an exception row writes an event id as a UUID or in hexadecimal. */
+    public boolean hasBinaryIds() {
+        return deduplicate != null && Decoders.isBinaryKey(source.schema(), deduplicate.keyField());
+    }
 
     public @Nullable String getUniqueTopic() {
         return deduplicate == null ? null : deduplicate.outputTopic();

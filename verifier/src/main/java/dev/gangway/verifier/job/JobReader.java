@@ -42,6 +42,7 @@ public final class JobReader {
                 Durations.parseMs(source.path("max_out_of_orderness").asText("50ms")),
                 Durations.parseMs(source.path("max_clock_skew").asText("1m")),
                 Durations.parseMs(source.path("producer_timeout").asText("2s")),
+                Durations.parseMs(source.path("failover_timeout").asText("75s")),
                 source.path("mode").asText().equalsIgnoreCase("backfill"),
                 parseStartFrom(
                         startFrom != null

@@ -37,6 +37,7 @@ public final class LatencyMonitor implements AutoCloseable {
     private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final AtomicLong maxGcPauseMs = new AtomicLong();
+    private InputFloor inputFloor = new InputFloor(0, 0);
     private volatile boolean isStopping;
 
     /** Returns once every consumer is positioned at the end of its partitions. */
@@ -46,16 +47,29 @@ public final class LatencyMonitor implements AutoCloseable {
             long slideMs = window == null ? 1 : window.slideMs();
             var latency = new TopicLatency(topic, slideMs, job.source().maxOutOfOrdernessMs(), warmUpMs, timeline);
             topics.add(latency);
-            for (int index = 0; index < consumersPerTopic; index++) {
-                Consumer<byte[], byte[]> consumer = consumers.createConsumer(FETCH_LIMITS);
-                List<TopicPartition> partitions = Consumers.listPartitions(consumer, topic, index, consumersPerTopic);
-                consumer.assign(partitions);
-                consumer.endOffsets(partitions).forEach(consumer::seek);
-                tasks.add(CompletableFuture.runAsync(
-                        () -> consumeRows(consumer, job.createTimeDecoder(topic), latency), executor));
-            }
+            startTopicConsumers(
+                    consumers,
+                    topic,
+                    consumersPerTopic,
+                    consumer -> consumeRows(consumer, job.createTimeDecoder(topic), latency));
         }
+        inputFloor = new InputFloor(job.source().maxOutOfOrdernessMs(), warmUpMs);
+        startTopicConsumers(consumers, job.source().topic(), consumersPerTopic, this::consumeInput);
         tasks.add(CompletableFuture.runAsync(this::sampleGcPauses, executor));
+    }
+
+    private void startTopicConsumers(
+            Consumers consumers,
+            String topic,
+            int consumerCount,
+            java.util.function.Consumer<Consumer<byte[], byte[]>> task) {
+        for (int index = 0; index < consumerCount; index++) {
+            Consumer<byte[], byte[]> consumer = consumers.createConsumer(FETCH_LIMITS);
+            List<TopicPartition> partitions = Consumers.listPartitions(consumer, topic, index, consumerCount);
+            consumer.assign(partitions);
+            consumer.endOffsets(partitions).forEach(consumer::seek);
+            tasks.add(CompletableFuture.runAsync(() -> task.accept(consumer), executor));
+        }
     }
 
     /** Returns the P99 of each topic's last complete second. */
@@ -75,6 +89,7 @@ public final class LatencyMonitor implements AutoCloseable {
         tasks.forEach(CompletableFuture::join);
         return new LatencyReport(
                 topics.stream().map(TopicLatency::createReport).toList(),
+                inputFloor.createReport(),
                 timeline.measureRecoveries(faults),
                 maxGcPauseMs.get());
     }
@@ -93,6 +108,22 @@ public final class LatencyMonitor implements AutoCloseable {
                         }
                     }
                     latency.recordDelivery(partition.partition(), receiveTimeMs, rowTimesMs);
+                }
+            }
+        }
+    }
+
+    private void consumeInput(Consumer<byte[], byte[]> consumer) {
+        try (consumer) {
+            while (!isStopping && !consumer.assignment().isEmpty()) {
+                ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+                long receiveTimeMs = System.currentTimeMillis();
+                long appendTimeMs = Long.MIN_VALUE;
+                for (ConsumerRecord<byte[], byte[]> record : records) {
+                    if (record.timestamp() != appendTimeMs) {
+                        appendTimeMs = record.timestamp();
+                        inputFloor.recordDelivery(appendTimeMs, receiveTimeMs);
+                    }
                 }
             }
         }

@@ -43,6 +43,12 @@ public record Send(
                 + (isFirst ? 1 : 0);
     }
 
+    public String describeDelays() {
+        return "producer=" + producer + " partition=" + partition + " offset=" + offset + " event_time=" + eventTimeMs
+                + ": ready after " + (readyTimeMs - eventTimeMs) + " ms, appended after " + (appendTimeMs - eventTimeMs)
+                + " ms";
+    }
+
     Send withReadyTime(long newReadyTimeMs) {
         return new Send(
                 partition,

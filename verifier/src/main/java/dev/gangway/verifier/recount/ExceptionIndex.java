@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -15,7 +14,9 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -43,6 +44,7 @@ final class ExceptionIndex {
     private final Long2ObjectOpenHashMap<LongArrayList> lateWatermarksById = new Long2ObjectOpenHashMap<>();
     private final Long2IntLinkedOpenHashMap outputPartitionsById = new Long2IntLinkedOpenHashMap();
     private final Map<String, Long> countsByReason = new TreeMap<>();
+    private final List<LateRecord> lateRecords = new ArrayList<>();
     private final String topic;
     private final boolean hasBinaryIds;
     private final Violations violations;
@@ -50,8 +52,7 @@ final class ExceptionIndex {
     ExceptionIndex(Job job, Violations violations) {
         this.violations = violations;
         topic = job.exceptionsTopic();
-        hasBinaryIds = job.deduplicate() != null
-                && Decoders.isBinaryKey(job.source().schema(), job.deduplicate().keyField());
+        hasBinaryIds = job.hasBinaryIds();
         outputPartitionsById.defaultReturnValue(-1);
     }
 
@@ -75,6 +76,9 @@ final class ExceptionIndex {
                 .putIfAbsent(inputOffset, row);
         if (earlierRow != null) {
             reportRow(Violation.DUPLICATE_ROW, row);
+        }
+        if (row.reason() == Reason.LATE || row.reason() == Reason.EXPIRED) {
+            lateRecords.add(new LateRecord(inputPartition, inputOffset, row.eventId(), row.reason() == Reason.EXPIRED));
         }
         if (!row.eventId().isPresent()) {
             return;
@@ -116,6 +120,10 @@ final class ExceptionIndex {
             watermarks.removeIf((long watermarkMs) -> watermarkMs < horizonMs);
             return watermarks.isEmpty();
         });
+    }
+
+    List<LateRecord> getLateRecords() {
+        return lateRecords;
     }
 
     Map<String, Long> getCountsByReason() {

@@ -66,7 +66,7 @@ public final class Recount {
                 .toList();
         windowShards = job.windows().stream()
                 .flatMap(window -> IntStream.range(0, shardCount)
-                        .mapToObj(index -> new WindowShard(window, MAX_ORDERED_KEYS / shardCount, violations)))
+                        .mapToObj(index -> new WindowShard(job, window, MAX_ORDERED_KEYS / shardCount, violations)))
                 .toList();
         matchers = Stream.concat(
                         deduplicationShards.stream().map(DeduplicationShard::getMatcher),
@@ -209,6 +209,13 @@ public final class Recount {
                         .sum(),
                 (double) lateCount
                         / Math.max(recordCounts.getOrDefault(job.source().topic(), 0L), 1),
-                confirmedCount);
+                confirmedCount,
+                windowShards.stream()
+                        .collect(Collectors.toMap(
+                                WindowShard::getTopic,
+                                WindowShard::getPlainDifference,
+                                RecountResult.PlainDifference::addDifference,
+                                TreeMap::new)),
+                exceptions.getLateRecords());
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
  * @param exceptionCounts exception rows, by reason
  * @param lateShare late canonical copies divided by input records
  * @param confirmedAcknowledgedCount acknowledged records whose offset and value were found in the log
+ * @param plainDifferences by count topic: how late records change its rows
  */
 public record RecountResult(
         List<Mismatch> mismatches,
@@ -18,9 +20,20 @@ public record RecountResult(
         Map<String, Long> exceptionCounts,
         long canonicalCount,
         double lateShare,
-        long confirmedAcknowledgedCount) {
+        long confirmedAcknowledgedCount,
+        Map<String, PlainDifference> plainDifferences,
+        @JsonIgnore List<LateRecord> lateRecords) {
+    /** The rows whose counts differ from the plain recount, and the rows of the plain recount that were not emitted. */
+    public record PlainDifference(long changedRowCount, long missingRowCount) {
+        PlainDifference addDifference(PlainDifference other) {
+            return new PlainDifference(
+                    changedRowCount + other.changedRowCount, missingRowCount + other.missingRowCount);
+        }
+    }
+
     public record Mismatch(Violation kind, String topic, long count, List<String> examples) {}
 
+    /** Whether the rows are those that the input and the reported watermarks determine, late records included. */
     public boolean isExact() {
         return mismatches.isEmpty();
     }

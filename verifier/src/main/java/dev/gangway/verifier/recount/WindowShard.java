@@ -32,13 +32,15 @@ final class WindowShard {
     private final Job.Window window;
     private final KeyOrderChecker orderChecker;
     private final RowMatcher matcher;
+    private final PlainComparison plainComparison;
     private final long[] expectedRow;
     private long lastWindowEnd;
 
     @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
     private long prefetchedBits;
 
-    WindowShard(Job.Window window, int maxKeyCount, Violations violations) {
+    WindowShard(Job job, Job.Window window, int maxKeyCount, Violations violations) {
+        plainComparison = new PlainComparison(window, job.source().isBackfill() ? 0 : job.findRetentionMs());
         this.window = window;
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
@@ -55,8 +57,20 @@ final class WindowShard {
         return matcher;
     }
 
+    String getTopic() {
+        return window.outputTopic();
+    }
+
+    RecountResult.PlainDifference getPlainDifference() {
+        return plainComparison.getDifference();
+    }
+
     void addCanonicalCopy(long[] entries, int start) {
-        LongArrayList list = additions.getOrCreateList(findNextWindowEnd(entries[start + COPY_EFFECTIVE_TIME]));
+        if (entries[start + COPY_EFFECTIVE_TIME] > entries[start + COPY_EVENT_TIME]) {
+            plainComparison.addLateCopy(
+                    entries[start + COPY_KEY], entries[start + COPY_EVENT_TIME], entries[start + COPY_EFFECTIVE_TIME]);
+        }
+        LongArrayList list = additions.getOrCreateList(window.findNextWindowEnd(entries[start + COPY_EFFECTIVE_TIME]));
         list.add(entries[start + COPY_KEY]);
         list.add(entries[start + COPY_EVENT_TIME]);
     }
@@ -91,6 +105,7 @@ final class WindowShard {
             }
         }
         matcher.matchReceivedThrough(horizonMs);
+        plainComparison.compareRowsThrough(horizonMs);
     }
 
     private void removeExpiredCopies(int sizeIndex, long windowEnd) {
@@ -116,7 +131,7 @@ final class WindowShard {
                 if (eventTimeMs >= windowEnd - size.sizeMs()) {
                     counts.addToCount(key, sizeIndex, 1);
                     size.removals()
-                            .getOrCreateList(findNextWindowEnd(eventTimeMs + size.sizeMs()))
+                            .getOrCreateList(window.findNextWindowEnd(eventTimeMs + size.sizeMs()))
                             .add(key);
                 }
             }
@@ -142,9 +157,6 @@ final class WindowShard {
             expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
         }
         matcher.addExpectedRow(expectedRow);
-    }
-
-    private long findNextWindowEnd(long timeMs) {
-        return timeMs - Math.floorMod(timeMs, window.slideMs()) + window.slideMs();
+        plainComparison.addRow(key, lastWindowEnd);
     }
 }

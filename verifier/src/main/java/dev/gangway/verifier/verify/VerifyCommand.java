@@ -9,6 +9,8 @@ import dev.gangway.verifier.kafka.Consumers;
 import dev.gangway.verifier.latency.Fault;
 import dev.gangway.verifier.latency.LatencyMonitor;
 import dev.gangway.verifier.latency.LatencyReport;
+import dev.gangway.verifier.lateness.Outage;
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.RecountResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +34,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description = {
-            "Recounts a job's input, compares every output row, and measures latency. Exits with 1 on a mismatch.",
+            "Recounts a job's input, compares every output row, and measures latency. Exits with 1 on a mismatch"
+                    + " or an unexplained late record.",
             "Without --load-report or --stop-file, it checks an input that has already ended and measures no latency."
         },
         footer = "%nExample: gangway verify examples/card-velocity.yaml --bootstrap-servers 127.0.0.1:9092"
@@ -83,6 +87,15 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--faults-file", description = "One fault per line. It is read at the end, if it exists.")
     private @Nullable Path faultsFile;
 
+    @Option(
+            names = "--outage",
+            paramLabel = "'KIND START_MS [END_MS]'",
+            description = "A fault that keeps producers waiting: refusal, silence or network; repeatable.")
+    private List<String> outageLines = new ArrayList<>();
+
+    @Option(names = "--outages-file", description = "One outage per line. It is read at the end, if it exists.")
+    private @Nullable Path outagesFile;
+
     @Option(names = "--ready-file", description = "Creates this file once the load can start.")
     private @Nullable Path readyFile;
 
@@ -109,12 +122,13 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--mode=latency requires --load-report or --stop-file");
         }
         faultLines.forEach(Fault::parseFault);
+        outageLines.forEach(Outage::parseOutage);
         VerifyReport report = verifyJob(options.share.selectStages(JobReader.readJob(jobFile, startFrom)));
         if (reportFile != null) {
             JsonFiles.writeAtomically(reportFile, report);
         }
         command.commandLine().getOut().println(printsJson ? JsonFiles.formatReport(report) : report.formatText());
-        return report.verdict() == VerifyReport.Verdict.MISMATCH ? 1 : 0;
+        return report.verdict().isFailure() ? 1 : 0;
     }
 
     private VerifyReport verifyJob(Job job) throws IOException {
@@ -142,11 +156,19 @@ public final class VerifyCommand implements Callable<Integer> {
             } else {
                 verification.awaitOutput();
             }
-            LatencyReport latency = measuresLatency ? monitor.finishMeasurement(readFaults()) : null;
+            LatencyReport latency = measuresLatency
+                    ? monitor.finishMeasurement(readLines(faultLines, faultsFile)
+                            .map(Fault::parseFault)
+                            .toList())
+                    : null;
             if (mode == Mode.DEFERRED) {
                 recount = verification.runRecount();
             }
-            return VerifyReport.createReport(recount, verification.getAcknowledgedCount(), latency);
+            return VerifyReport.createReport(
+                    recount,
+                    recount == null ? null : attributeLateRecords(job, recount),
+                    verification.getAcknowledgedCount(),
+                    latency);
         } finally {
             progressTimer.shutdownNow();
         }
@@ -156,14 +178,20 @@ public final class VerifyCommand implements Callable<Integer> {
         command.commandLine().getErr().println((latencyProgress + "  " + verification.describeProgress()).strip());
     }
 
-    private List<Fault> readFaults() throws IOException {
-        List<String> lines = new ArrayList<>(faultLines);
-        if (faultsFile != null && Files.exists(faultsFile)) {
-            lines.addAll(Files.readAllLines(faultsFile));
+    private LatenessReport attributeLateRecords(Job job, RecountResult recount) throws IOException {
+        List<Path> sendRecords = recount.lateRecords().isEmpty() ? List.of() : options.listSendRecords();
+        return LatenessReport.attributeRecords(
+                job,
+                recount.lateRecords(),
+                SendRecord.readFiles(sendRecords),
+                readLines(outageLines, outagesFile).map(Outage::parseOutage).toList());
+    }
+
+    private static Stream<String> readLines(List<String> optionLines, @Nullable Path file) throws IOException {
+        List<String> lines = new ArrayList<>(optionLines);
+        if (file != null && Files.exists(file)) {
+            lines.addAll(Files.readAllLines(file));
         }
-        return lines.stream()
-                .filter(line -> !line.isBlank())
-                .map(Fault::parseFault)
-                .toList();
+        return lines.stream().filter(line -> !line.isBlank());
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.job.Durations;
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.KeyShare;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,6 +23,13 @@ final class VerifyOptions {
             description = "Follows the input until this report of 'load' exists, and checks its acknowledged records."
                     + " Repeat it for several load processes.")
     List<Path> loadReports = new ArrayList<>();
+
+    @Option(
+            names = "--send-record",
+            paramLabel = "FILE",
+            description =
+                    "A send record that explains late records; repeatable. That of each --load-report is implied.")
+    List<Path> sendRecords = new ArrayList<>();
 
     @Option(
             names = "--stop-file",
@@ -70,6 +79,14 @@ final class VerifyOptions {
                     "Checks only this share of the keys of one output topic, so that several hosts can divide a recount.")
     void setShare(String text) {
         share = KeyShare.parseShare(text);
+    }
+
+    List<Path> listSendRecords() {
+        return Stream.concat(
+                        sendRecords.stream(),
+                        loadReports.stream().map(SendRecord::resolveFile).filter(Files::exists))
+                .distinct()
+                .toList();
     }
 
     boolean isFollowingInput() {

@@ -1,6 +1,7 @@
 package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.latency.LatencyReport;
+import dev.gangway.verifier.lateness.LateCause;
 import dev.gangway.verifier.recount.RecountResult;
 import org.jspecify.annotations.Nullable;
 
@@ -12,18 +13,44 @@ import org.jspecify.annotations.Nullable;
 record VerifyReport(
         Verdict verdict,
         @Nullable RecountResult recount,
+        @Nullable LatenessReport lateness,
         long acknowledgedCount,
         @Nullable LatencyReport latency) {
     enum Verdict {
+        /** Every row equals the plain recount, and no record is late. */
         EXACT,
+        /** Rows may differ from the plain recount, but only through late records that the guarantees allow. */
+        LATE_EXPLAINED,
+        /** A record is late for another reason, or is in no send record. */
+        LATE_UNEXPLAINED,
+        /** The output contradicts the input and the reported watermarks. */
         MISMATCH,
-        NOT_CHECKED
+        NOT_CHECKED;
+
+        boolean isFailure() {
+            return this == MISMATCH || this == LATE_UNEXPLAINED;
+        }
     }
 
     static VerifyReport createReport(
-            @Nullable RecountResult recount, long acknowledgedCount, @Nullable LatencyReport latency) {
-        Verdict verdict = recount == null ? Verdict.NOT_CHECKED : recount.isExact() ? Verdict.EXACT : Verdict.MISMATCH;
-        return new VerifyReport(verdict, recount, acknowledgedCount, latency);
+            @Nullable RecountResult recount,
+            @Nullable LatenessReport lateness,
+            long acknowledgedCount,
+            @Nullable LatencyReport latency) {
+        Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount, lateness);
+        return new VerifyReport(verdict, recount, lateness, acknowledgedCount, latency);
+    }
+
+    private static Verdict decideVerdict(RecountResult recount, LatenessReport lateness) {
+        if (!recount.isExact()) {
+            return Verdict.MISMATCH;
+        }
+        if (lateness.countRecords(LateCause.UNEXPLAINED) > 0) {
+            return Verdict.LATE_UNEXPLAINED;
+        }
+        return lateness.counts().values().stream().allMatch(count -> count == 0)
+                ? Verdict.EXACT
+                : Verdict.LATE_EXPLAINED;
     }
 
     String formatText() {
@@ -33,6 +60,9 @@ record VerifyReport(
         }
         if (recount != null) {
             appendRecount(text, recount);
+        }
+        if (lateness != null) {
+            text.append(lateness.formatText());
         }
         return text.append("verdict: ").append(verdict).toString();
     }
@@ -48,6 +78,7 @@ record VerifyReport(
                         .append(System.lineSeparator());
             }
         }
+        text.append(formatPercentiles("input floor", latency.inputFloor())).append(System.lineSeparator());
         for (LatencyReport.Recovery fault : latency.faults()) {
             text.append(String.format(
                     "%s: stall %,d ms, catch-up %,d ms%n", fault.label(), fault.stallMs(), fault.catchUpMs()));
@@ -71,6 +102,10 @@ record VerifyReport(
                     "acknowledged records confirmed in the log: %,d of %,d%n",
                     recount.confirmedAcknowledgedCount(), acknowledgedCount));
         }
+        recount.plainDifferences()
+                .forEach((topic, difference) -> text.append(String.format(
+                        "%s: %,d rows differ from the plain recount, %,d are missing%n",
+                        topic, difference.changedRowCount(), difference.missingRowCount())));
         text.append(recount.describeMismatches());
     }
 }

@@ -28,6 +28,17 @@ class RecountTest {
                 .isEmpty();
     }
 
+    @Property(tries = 100, seed = "3")
+    void countsRowsThatDifferFromPlainRecount(@ForAll long seed, @ForAll boolean deduplicates) {
+        ReferenceJob correct = new ReferenceJob(seed, 1, 200, deduplicates, false);
+        RecountResult result = Recount.checkRecords(correct.getJob(), correct.listRecords());
+
+        for (var window : correct.getJob().windows()) {
+            assertThat(result.plainDifferences())
+                    .containsEntry(window.outputTopic(), correct.compareWithPlainRecount(window));
+        }
+    }
+
     @Property(tries = 150, seed = "2")
     void rejectsAnyMissingOrRepeatedRow(@ForAll long seed, @ForAll boolean isRepeated) {
         ReferenceJob correct = new ReferenceJob(seed, 1, 100, true, false);

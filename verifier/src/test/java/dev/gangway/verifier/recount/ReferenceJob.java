@@ -36,6 +36,7 @@ public final class ReferenceJob {
 
     private final List<Published> log = new ArrayList<>();
     private final List<Event> events = new ArrayList<>();
+    private final List<Event> canonicalCopies = new ArrayList<>();
     private final List<Row> rows = new ArrayList<>();
     private final Map<String, Long> endOffsets = new HashMap<>();
     /** For each append time, the job's watermark from then on. */
@@ -50,15 +51,15 @@ public final class ReferenceJob {
         this.unitMs = unitMs;
         random = new Random(seed);
         job = new Job(
-                new Job.Source("input", null, "time", 2L * unitMs, 10L * unitMs, 0, isBackfill, Job.Source.EARLIEST),
+                new Job.Source("input", null, "time", 2L * unitMs, 10L * unitMs, 0, 0, isBackfill, Job.Source.EARLIEST),
                 deduplicates ? new Job.Deduplicate("id", (5L + random.nextInt(30)) * unitMs, "unique") : null,
                 List.of(
                         createWindow(unitMs, false, "instant"),
                         createWindow(3L * unitMs, random.nextBoolean(), "hopping")),
                 "exceptions");
         generateInput(recordCount);
-        List<Event> canonicalCopies = selectCanonicalCopies();
-        job.windows().forEach(window -> countWindows(window, canonicalCopies));
+        selectCanonicalCopies();
+        job.windows().forEach(window -> rows.addAll(countWindows(window, canonicalCopies)));
         rows.sort(Comparator.comparingLong(Row::timeMs));
         rows.forEach(this::publishRow);
     }
@@ -129,13 +130,13 @@ public final class ReferenceJob {
         return null;
     }
 
-    private List<Event> selectCanonicalCopies() {
+    private void selectCanonicalCopies() {
         events.sort(Comparator.comparingLong(Event::getEffectiveTimeMs)
                 .thenComparing(Event::isLate)
                 .thenComparingInt(event -> event.record().partition())
                 .thenComparingLong(event -> event.record().offset()));
         Map<Integer, Long> canonicalTimes = new HashMap<>();
-        List<Event> canonicalCopies = new ArrayList<>();
+
         for (Event event : events) {
             if (job.deduplicate() != null) {
                 Long canonicalMs = canonicalTimes.get(event.id());
@@ -153,10 +154,31 @@ public final class ReferenceJob {
                 addException("late", event);
             }
         }
-        return canonicalCopies;
     }
 
-    private void countWindows(Job.Window window, List<Event> copies) {
+    /** Compares the rows of {@code window} with those that the canonical copies would give if none were late. */
+    public RecountResult.PlainDifference compareWithPlainRecount(Job.Window window) {
+        List<Event> punctualCopies = canonicalCopies.stream()
+                .map(copy -> new Event(copy.id(), copy.card(), copy.eventTimeMs(), Recount.START_MS, copy.record()))
+                .toList();
+        List<Row> actualRows = countWindows(window, canonicalCopies);
+        long changedCount = actualRows.stream()
+                .filter(row -> window.sizesMs().stream()
+                        .anyMatch(sizeMs -> findCounted(
+                                                canonicalCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
+                                        .size()
+                                != findCounted(punctualCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
+                                        .size()))
+                .count();
+        long missingCount = countWindows(window, punctualCopies).stream()
+                .filter(plain -> actualRows.stream()
+                        .noneMatch(row -> row.key().equals(plain.key()) && row.timeMs() == plain.timeMs()))
+                .count();
+        return new RecountResult.PlainDifference(changedCount, missingCount);
+    }
+
+    private static List<Row> countWindows(Job.Window window, List<Event> copies) {
+        List<Row> countRows = new ArrayList<>();
         long slideMs = window.slideMs();
         TreeSet<Long> windowEnds = new TreeSet<>();
         for (Event copy : copies) {
@@ -181,10 +203,11 @@ public final class ReferenceJob {
                                             windowEnd,
                                             window.sizesMs().get(1))
                                     .size());
-                    rows.add(new Row(window.outputTopic(), Integer.toString(card), value, windowEnd));
+                    countRows.add(new Row(window.outputTopic(), Integer.toString(card), value, windowEnd));
                 }
             }
         }
+        return countRows;
     }
 
     private static List<Event> findCounted(List<Event> copies, int card, long windowEnd, long sizeMs) {

@@ -2,6 +2,7 @@ package dev.gangway.verifier.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.RecountResult;
 import dev.gangway.verifier.recount.ReferenceJob;
 import dev.gangway.verifier.recount.Violation;
@@ -44,6 +45,17 @@ class VerificationTest {
         assertThat(result.describeMismatches()).isEmpty();
         assertThat(result.recordCounts().values().stream().reduce(0L, Long::sum))
                 .isEqualTo(reference.getLog().size());
+        if (deduplicates) {
+            for (var window : reference.getJob().windows()) {
+                assertThat(result.plainDifferences())
+                        .containsEntry(window.outputTopic(), reference.compareWithPlainRecount(window));
+            }
+        }
+        LatenessReport lateness = LatenessReport.attributeRecords(
+                reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of());
+        assertThat(VerifyReport.createReport(result, lateness, 0, null).formatText())
+                .doesNotContain("EXACT")
+                .endsWith("LATE_UNEXPLAINED");
     }
 
     @Test
