@@ -15,10 +15,11 @@ public final class Decoders {
     private Decoders() {}
 
     public static RecordDecoder createEventDecoder(
-            @Nullable Schema inputSchema, List<String> keyFields, String eventTimeField) {
+            @Nullable Schema inputSchema, List<String> keyFields, @Nullable String eventTimeField) {
+        List<String> timeFields = eventTimeField == null ? List.of() : List.of(eventTimeField);
         return inputSchema == null
-                ? new JsonDecoder(keyFields, List.of(eventTimeField))
-                : new AvroDecoder(inputSchema, keyFields, List.of(eventTimeField));
+                ? new JsonDecoder(keyFields, timeFields)
+                : new AvroDecoder(inputSchema, keyFields, timeFields);
     }
 
     /** The numbers are {@code window_end} and then the counts. */

@@ -16,6 +16,7 @@ public final class KeyHash {
     private long high;
     private long low;
     private boolean isPresent;
+    private boolean isEmpty;
 
     public long getHigh() {
         return high;
@@ -27,6 +28,11 @@ public final class KeyHash {
 
     public boolean isPresent() {
         return isPresent;
+    }
+
+    /** Whether the key is present and has no bytes. */
+    public boolean isEmpty() {
+        return isPresent && isEmpty;
     }
 
     public boolean isSameKey(KeyHash other) {
@@ -57,12 +63,14 @@ public final class KeyHash {
     void setInteger(long value) {
         high = Hashes.mixBits(value + HIGH_SEED);
         low = Hashes.mixBits(value + LOW_SEED);
+        isEmpty = false;
         isPresent = true;
     }
 
     void setBytes(byte[] bytes, int length) {
         high = Hashes.hashBytes(bytes, length, HIGH_SEED);
         low = Hashes.hashBytes(bytes, length, LOW_SEED);
+        isEmpty = length == 0;
         isPresent = true;
     }
 

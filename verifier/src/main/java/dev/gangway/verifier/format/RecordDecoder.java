@@ -41,14 +41,25 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
         } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException e) {
             isWellFormed = false;
         }
-        boolean isComplete = isWellFormed;
+        boolean isComplete = hasAllNumbers();
         for (KeyHash key : keys) {
             isComplete &= key.isPresent();
         }
+        return isComplete;
+    }
+
+    /** Whether the last value was well-formed and had every number field, even if a key was missing. */
+    public final boolean hasAllNumbers() {
+        boolean isComplete = isWellFormed;
         for (boolean isPresent : hasNumber) {
             isComplete &= isPresent;
         }
         return isComplete;
+    }
+
+    /** Returns the last value's time, or {@code recordTimestampMs} if this decoder reads no time field. */
+    public final long getTimeMs(long recordTimestampMs) {
+        return numbers.length == 0 ? recordTimestampMs : numbers[Decoders.TIME_INDEX];
     }
 
     /** Whether the last value had valid syntax, even if a field was missing. */

@@ -2,6 +2,7 @@ package dev.gangway.verifier.job;
 
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.RecordDecoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -9,16 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of a job file that determine its output rows. */
 public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window> windows, String exceptionsTopic) {
+    private static final long EXPIRY_WITHOUT_DEDUPLICATION_MS =
+            Duration.ofDays(3650).toMillis();
+
     /**
      * The input topic.
      *
      * @param schema null for JSON
-     * @param startFromMs the first append time that the job reads, {@link #EARLIEST} or {@link #LATEST}
+     * @param eventTimeField null if the event time is the append time
+     * @param startFromMs the first effective time whose rows are emitted, {@link #EARLIEST} or {@link #LATEST}
      */
     public record Source(
             String topic,
             @Nullable Schema schema,
-            String eventTimeField,
+            @Nullable String eventTimeField,
             long maxOutOfOrdernessMs,
             long maxClockSkewMs,
             long producerTimeoutMs,
@@ -57,11 +62,32 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
         return deduplicate == null ? null : deduplicate.outputTopic();
     }
 
-    /** Returns the deduplication retention, or without that stage the largest window size. */
+    /** Returns the deduplication retention, or 0 without that stage. */
     public long findRetentionMs() {
-        return deduplicate != null
-                ? deduplicate.retentionMs()
-                : windows.stream().flatMap(window -> window.sizesMs().stream()).reduce(0L, Math::max);
+        return deduplicate == null ? 0 : deduplicate.retentionMs();
+    }
+
+    /** Returns how far behind the watermark a record is still late, and not expired. */
+    public long findExpiryMs() {
+        return deduplicate == null ? EXPIRY_WITHOUT_DEDUPLICATION_MS : deduplicate.retentionMs();
+    }
+
+    /** Returns for how long an event affects the rows. */
+    public long findStateDurationMs() {
+        return findRetentionMs()
+                + windows.stream().mapToLong(Window::findLargestSizeMs).reduce(0, Math::max);
+    }
+
+    /** Returns the first append time that the job reads, so that its first rows are complete. */
+    public long findReadFromMs() {
+        return source.startFromMs() == Source.EARLIEST
+                ? Source.EARLIEST
+                : source.startFromMs() - findStateDurationMs() - source.maxClockSkewMs();
+    }
+
+    /** Whether the values of the input or of a row topic contain their time. */
+    public boolean hasTimeField(String topic) {
+        return source.eventTimeField() != null || findWindow(topic) != null;
     }
 
     /** Returns a decoder of the input or of a row topic, for reading the time of its records. */

@@ -38,8 +38,10 @@ public final class JobReader {
         return new Job.Source(
                 requireText(source, "source", "topic"),
                 schema,
-                requireText(source, "source", "event_time"),
-                Durations.parseMs(source.path("max_out_of_orderness").asText("50ms")),
+                source.path("event_time").asText(null),
+                source.hasNonNull("event_time")
+                        ? Durations.parseMs(source.path("max_out_of_orderness").asText("50ms"))
+                        : 0,
                 Durations.parseMs(source.path("max_clock_skew").asText("1m")),
                 Durations.parseMs(source.path("producer_timeout").asText("2s")),
                 Durations.parseMs(source.path("failover_timeout").asText("75s")),

@@ -1,11 +1,11 @@
 package dev.gangway.verifier.kafka;
 
-import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
 import dev.gangway.verifier.recount.Recount;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,10 @@ public final class LogProbe implements AutoCloseable {
         consumer = consumers.createConsumer(FETCH_LIMITS);
         inputPartitions = listPartitions(job.source().topic());
         List<String> rowTopics = job.listRowTopics();
-        probedRowPartitions = rowTopics.isEmpty() ? List.of() : listPartitions(rowTopics.get(0));
+        probedRowPartitions = rowTopics.stream()
+                .min(Comparator.comparing(topic -> !job.hasTimeField(topic)))
+                .map(this::listPartitions)
+                .orElse(List.of());
         rowTopics.forEach(topic -> outputPartitions.addAll(listPartitions(topic)));
         outputPartitions.addAll(listPartitions(job.exceptionsTopic()));
         List<TopicPartition> probedPartitions = new ArrayList<>(inputPartitions);
@@ -65,14 +68,14 @@ public final class LogProbe implements AutoCloseable {
         for (ConsumerRecord<byte[], byte[]> record : fetchLastRecords(endOffsets)) {
             maxAppendTimeMs = Math.max(maxAppendTimeMs, record.timestamp());
             long eventTimeMs = decodeTimeMs(decoder, record);
-            if (eventTimeMs >= record.timestamp() - job.findRetentionMs()) {
+            if (eventTimeMs >= record.timestamp() - job.findStateDurationMs()) {
                 maxEventTimeMs = Math.max(maxEventTimeMs, Math.min(eventTimeMs, record.timestamp()));
             }
         }
         return new InputEnd(endOffsets, maxAppendTimeMs, maxEventTimeMs);
     }
 
-    /** Probes the unique topic, or else the first count topic. The job's watermark is at least {@code maxMs}. */
+    /** Probes the first row topic, preferably one with a time field. The job's watermark is at least {@code maxMs}. */
     public RowTimes fetchRowTimes() {
         for (ConsumerRecord<byte[], byte[]> record : fetchLastRecords(consumer.endOffsets(probedRowPartitions))) {
             long timeMs = decodeTimeMs(job.createTimeDecoder(record.topic()), record);
@@ -128,7 +131,7 @@ public final class LogProbe implements AutoCloseable {
     }
 
     private static long decodeTimeMs(RecordDecoder decoder, ConsumerRecord<byte[], byte[]> record) {
-        return decoder.decodeValue(record.value()) ? decoder.getNumber(Decoders.TIME_INDEX) : Recount.START_MS;
+        return decoder.decodeValue(record.value()) ? decoder.getTimeMs(record.timestamp()) : Recount.START_MS;
     }
 
     private List<TopicPartition> listPartitions(String topic) {

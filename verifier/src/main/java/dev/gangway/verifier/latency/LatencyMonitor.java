@@ -42,7 +42,8 @@ public final class LatencyMonitor implements AutoCloseable {
 
     /** Returns once every consumer is positioned at the end of its partitions. */
     public void startConsumers(Consumers consumers, Job job, int consumersPerTopic, long warmUpMs) {
-        for (String topic : job.listRowTopics()) {
+        for (String topic :
+                job.listRowTopics().stream().filter(job::hasTimeField).toList()) {
             Job.Window window = job.findWindow(topic);
             long slideMs = window == null ? 1 : window.slideMs();
             var latency = new TopicLatency(topic, slideMs, job.source().maxOutOfOrdernessMs(), warmUpMs, timeline);

@@ -16,6 +16,9 @@ final class Candidates {
     /** One key hash per window stage. */
     static final int WINDOW_KEYS = 7;
 
+    /** Replaces the hash of a window key that the record lacks. */
+    static final long MISSING_KEY = 0;
+
     /** No exception row: on time, or a late copy that is not canonical. */
     static final long STATUS_UNREPORTED = 0;
     /** Reported late, so it must be canonical. */

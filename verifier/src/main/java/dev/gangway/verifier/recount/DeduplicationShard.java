@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Finds the canonical copies among a share of the ids, in canonical order, and checks the received unique rows.
@@ -39,7 +40,10 @@ final class DeduplicationShard {
         retentionMs = job.findRetentionMs();
         candidateLength = exchanges.candidates().getEntryLength();
         ids = new IdTable(retentionMs);
-        matcher = new RowMatcher(Objects.requireNonNullElse(job.getUniqueTopic(), ""), expectedRow.length, violations);
+        String uniqueTopic = Objects.requireNonNullElse(job.getUniqueTopic(), "");
+        matcher = job.hasTimeField(uniqueTopic)
+                ? new RowMatcher(uniqueTopic, expectedRow.length, violations)
+                : new UntimedRowMatcher(uniqueTopic, violations);
         windowOutboxes =
                 exchanges.canonicalCopies().stream().map(Exchange::createOutbox).toList();
     }
@@ -126,24 +130,43 @@ final class DeduplicationShard {
         return exceptions.hasLateCopy(
                         entries[start + Candidates.ID_HIGH], eventTimeMs, entries[start + Candidates.LATEST_TIME])
                 || (job.getUniqueTopic() != null
+                        && eventTimeMs >= job.source().startFromMs()
                         && !matcher.hasUnmatchedReceivedRow(entries[start + Candidates.VALUE_HASH], eventTimeMs));
     }
 
     private void expectRows(long[] entries, int start) {
-        canonicalCount++;
-        if (job.getUniqueTopic() != null) {
-            expectedRow[RowMatcher.LOCATION] = entries[start + Candidates.RANK] & Locations.MASK;
+        boolean isEmitted = entries[start + Candidates.TIME] >= job.source().startFromMs();
+        long location = entries[start + Candidates.RANK] & Locations.MASK;
+        canonicalCount += isEmitted ? 1 : 0;
+        if (isEmitted && job.getUniqueTopic() != null) {
+            expectedRow[RowMatcher.LOCATION] = location;
             expectedRow[RowMatcher.KEY] = entries[start + Candidates.VALUE_HASH];
             expectedRow[RowMatcher.TIME] = entries[start + Candidates.EVENT_TIME];
             matcher.addExpectedRow(expectedRow);
         }
+        boolean lacksKey = false;
         for (int stage = 0; stage < windowOutboxes.size(); stage++) {
             Exchange.Outbox outbox = windowOutboxes.get(stage);
             long key = entries[start + Candidates.WINDOW_KEYS + stage];
+            if (key == Candidates.MISSING_KEY) {
+                lacksKey = true;
+                continue;
+            }
             outbox.entry[WindowShard.COPY_KEY] = key;
             outbox.entry[WindowShard.COPY_EVENT_TIME] = entries[start + Candidates.EVENT_TIME];
             outbox.entry[WindowShard.COPY_EFFECTIVE_TIME] = entries[start + Candidates.TIME];
             outbox.sendEntry(key);
+        }
+        if (isEmitted && lacksKey) {
+            exceptions
+                    .getMissingKeys()
+                    .addExpectedRow(
+                            location,
+                            IntStream.range(0, windowOutboxes.size())
+                                    .filter(stage ->
+                                            entries[start + Candidates.WINDOW_KEYS + stage] == Candidates.MISSING_KEY)
+                                    .mapToObj(stage -> job.windows().get(stage).keyField())
+                                    .toList());
         }
     }
 

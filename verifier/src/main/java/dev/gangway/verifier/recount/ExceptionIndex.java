@@ -36,7 +36,7 @@ final class ExceptionIndex {
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final Map<String, Reason> REASONS_BY_TEXT = Stream.of(
-                    Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE)
+                    Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE, Reason.MISSING_KEY)
             .collect(Collectors.toMap(Reason::getText, reason -> reason));
     private static final int MAX_REMEMBERED_IDS = 1 << 16;
 
@@ -45,6 +45,7 @@ final class ExceptionIndex {
     private final Long2IntLinkedOpenHashMap outputPartitionsById = new Long2IntLinkedOpenHashMap();
     private final Map<String, Long> countsByReason = new TreeMap<>();
     private final List<LateRecord> lateRecords = new ArrayList<>();
+    private final MissingKeyMatcher missingKeys;
     private final String topic;
     private final boolean hasBinaryIds;
     private final Violations violations;
@@ -52,6 +53,7 @@ final class ExceptionIndex {
     ExceptionIndex(Job job, Violations violations) {
         this.violations = violations;
         topic = job.exceptionsTopic();
+        missingKeys = new MissingKeyMatcher(topic, violations);
         hasBinaryIds = job.hasBinaryIds();
         outputPartitionsById.defaultReturnValue(-1);
     }
@@ -65,16 +67,22 @@ final class ExceptionIndex {
             return Recount.START_MS;
         }
         Row row = new Row(reason, value.path("watermark").asLong(), readEventId(record, value), record.packLocation());
-        storeRow(value.path("partition").asInt(), value.path("offset").asLong(), row);
+        storeRow(
+                value.path("partition").asInt(),
+                value.path("offset").asLong(),
+                row,
+                value.path("detail").asText());
         return row.watermarkMs();
     }
 
-    private synchronized void storeRow(int inputPartition, long inputOffset, Row row) {
+    private synchronized void storeRow(int inputPartition, long inputOffset, Row row, String detail) {
         countsByReason.merge(row.reason().getText(), 1L, Long::sum);
-        Row earlierRow = rowsByPartition
-                .computeIfAbsent(inputPartition, unused -> new Long2ObjectOpenHashMap<>())
-                .putIfAbsent(inputOffset, row);
-        if (earlierRow != null) {
+        if (row.reason() == Reason.MISSING_KEY) {
+            missingKeys.addReceivedRow(Locations.packLocation(inputPartition, inputOffset), detail);
+        } else if (rowsByPartition
+                        .computeIfAbsent(inputPartition, unused -> new Long2ObjectOpenHashMap<>())
+                        .putIfAbsent(inputOffset, row)
+                != null) {
             reportRow(Violation.DUPLICATE_ROW, row);
         }
         if (row.reason() == Reason.LATE || row.reason() == Reason.EXPIRED) {
@@ -122,6 +130,10 @@ final class ExceptionIndex {
         });
     }
 
+    MissingKeyMatcher getMissingKeys() {
+        return missingKeys;
+    }
+
     List<LateRecord> getLateRecords() {
         return lateRecords;
     }
@@ -163,7 +175,9 @@ final class ExceptionIndex {
 
     private static boolean hasValidFields(JsonNode value, Reason reason) {
         return value.path("partition").isInt()
+                && value.path("partition").asInt() >= 0
                 && value.path("offset").isIntegralNumber()
+                && value.path("offset").asLong() >= 0
                 && value.path("watermark").isIntegralNumber()
                 && value.has("event_id")
                 && value.has("detail")

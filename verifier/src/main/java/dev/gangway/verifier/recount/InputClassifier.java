@@ -26,10 +26,11 @@ final class InputClassifier {
 
     private final Int2ObjectOpenHashMap<PartitionState> partitions = new Int2ObjectOpenHashMap<>();
     private final LogDigest digest = new LogDigest();
-    private final Job job;
+
     private final KeyShare share;
     private final Job.Source source;
-    private final long retentionMs;
+    private final long expiryMs;
+    private final long readFromMs;
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
     private final KeyHash[] windowKeys;
@@ -45,7 +46,7 @@ final class InputClassifier {
             ExceptionIndex exceptions,
             LongSupplier horizonMs,
             Violations violations) {
-        this.job = job;
+
         this.share = share;
         this.exceptions = exceptions;
         this.horizonMs = horizonMs;
@@ -63,7 +64,8 @@ final class InputClassifier {
         windowKeys = job.windows().stream()
                 .map(window -> decoder.getKey(window.keyField()))
                 .toArray(KeyHash[]::new);
-        retentionMs = job.findRetentionMs();
+        expiryMs = job.findExpiryMs();
+        readFromMs = job.findReadFromMs();
     }
 
     LogDigest getDigest() {
@@ -79,15 +81,16 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
-        if (record.timestampMs() >= source.startFromMs()) {
+        if (record.timestampMs() >= readFromMs) {
             classifyRecord(record, valueHash, partition);
         }
         return source.isBackfill() ? partition.minWatermarkMs : record.timestampMs();
     }
 
     private void classifyRecord(LogRecord record, long valueHash, PartitionState partition) {
-        boolean isValid = decoder.decodeValue(record.value());
-        long eventTimeMs = decoder.getNumber(Decoders.TIME_INDEX);
+        decoder.decodeValue(record.value());
+        boolean isValid = decoder.hasAllNumbers() && (eventId == null || (eventId.isPresent() && !eventId.isEmpty()));
+        long eventTimeMs = decoder.getTimeMs(record.timestampMs());
         long maxWatermarkMs =
                 source.isBackfill() ? partition.minWatermarkMs : record.timestampMs() - source.maxOutOfOrdernessMs();
         partition.minWatermarkMs = Math.max(partition.minWatermarkMs, horizonMs.getAsLong());
@@ -99,13 +102,18 @@ final class InputClassifier {
         Reason reason = isValid ? classifyTime(eventTimeMs, record.timestampMs(), watermarkMs) : Reason.MALFORMED;
         if (exception != null) {
             checkException(record, exception, reason);
-        } else if (reason != Reason.ON_TIME && (reason != Reason.LATE || eventId == null)) {
+        } else if (reason != Reason.ON_TIME
+                && (reason != Reason.LATE || eventId == null)
+                && isAfterStart(record, watermarkMs)) {
             reportRecord(
                     Violation.MISSING_EXCEPTION, record, "is " + reason.getText() + " at watermark=" + watermarkMs);
         }
         if ((reason == Reason.ON_TIME || reason == Reason.LATE) && isInShare()) {
             long effectiveTimeMs = Math.max(eventTimeMs, watermarkMs);
-            long lateStatus = exception == null ? Candidates.STATUS_UNREPORTED_LATE : Candidates.STATUS_REPORTED_LATE;
+            long unreportedStatus = effectiveTimeMs < source.startFromMs()
+                    ? Candidates.STATUS_UNREPORTED
+                    : Candidates.STATUS_UNREPORTED_LATE;
+            long lateStatus = exception == null ? unreportedStatus : Candidates.STATUS_REPORTED_LATE;
             long[] entry = outbox.entry;
             entry[Candidates.TIME] = effectiveTimeMs;
             entry[Candidates.RANK] =
@@ -113,12 +121,18 @@ final class InputClassifier {
             entry[Candidates.VALUE_HASH] = valueHash;
             entry[Candidates.EVENT_TIME] = eventTimeMs;
             entry[Candidates.LATEST_TIME] =
-                    exception == null ? Math.min(maxWatermarkMs, eventTimeMs + retentionMs) : effectiveTimeMs;
+                    exception == null ? Math.min(maxWatermarkMs, eventTimeMs + expiryMs) : effectiveTimeMs;
             sendCandidate(entry);
         }
         if (source.isBackfill() && reason == Reason.ON_TIME) {
             partition.minWatermarkMs = Math.max(watermarkMs, eventTimeMs - source.maxOutOfOrdernessMs());
         }
+    }
+
+    /** Whether the watermark at {@code record} has certainly reached the job's start, before which nothing is reported. */
+    private boolean isAfterStart(LogRecord record, long minWatermarkMs) {
+        long maxLagMs = source.maxOutOfOrdernessMs() + source.failoverTimeoutMs();
+        return Math.max(minWatermarkMs, record.timestampMs() - maxLagMs) >= source.startFromMs();
     }
 
     private void acceptWatermark(LogRecord record, long watermarkMs, PartitionState partition, long maxWatermarkMs) {
@@ -137,17 +151,14 @@ final class InputClassifier {
         if (eventTimeMs > appendTimeMs + source.maxClockSkewMs()) {
             return Reason.FUTURE;
         }
-        if (eventTimeMs < watermarkMs - retentionMs) {
+        if (eventTimeMs < watermarkMs - expiryMs) {
             return Reason.EXPIRED;
         }
         return eventTimeMs < watermarkMs ? Reason.LATE : Reason.ON_TIME;
     }
 
     private void checkException(LogRecord record, ExceptionIndex.Row exception, Reason reason) {
-        // Without deduplication no retention is defined, and a record that no window counts may have either reason.
-        boolean isEquivalent =
-                job.deduplicate() == null && reason == Reason.EXPIRED && exception.reason() == Reason.LATE;
-        if (exception.reason() != reason && !isEquivalent) {
+        if (exception.reason() != reason) {
             reportRecord(
                     Violation.WRONG_EXCEPTION,
                     record,
@@ -156,7 +167,11 @@ final class InputClassifier {
         }
         // A decoder may stop before the id of a value with invalid syntax.
         boolean isIdRequired = decoder.isWellFormed() || exception.eventId().isPresent();
-        if (eventId != null && eventId.isPresent() && isIdRequired && !eventId.isSameKey(exception.eventId())) {
+        if (eventId != null
+                && eventId.isPresent()
+                && !eventId.isEmpty()
+                && isIdRequired
+                && !eventId.isSameKey(exception.eventId())) {
             reportRecord(Violation.WRONG_EXCEPTION, record, "is reported with another event_id");
         }
     }
@@ -168,7 +183,8 @@ final class InputClassifier {
 
     private void sendCandidate(long[] entry) {
         for (int stage = 0; stage < windowKeys.length; stage++) {
-            entry[Candidates.WINDOW_KEYS + stage] = windowKeys[stage].getHigh();
+            entry[Candidates.WINDOW_KEYS + stage] =
+                    windowKeys[stage].isPresent() ? windowKeys[stage].getHigh() : Candidates.MISSING_KEY;
         }
         if (eventId == null) {
             outbox.sendEntry(entry[Candidates.VALUE_HASH]);

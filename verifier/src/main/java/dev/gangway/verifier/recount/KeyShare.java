@@ -52,6 +52,6 @@ public record KeyShare(@Nullable String topic, int index, int count) {
 
     /** Mixes the hash again, so that the keys of a share spread evenly over its shards and tables. */
     boolean containsKey(KeyHash key) {
-        return count == 1 || Math.floorMod(Hashes.mixBits(key.getHigh()), count) == index;
+        return count == 1 || (key.isPresent() ? Math.floorMod(Hashes.mixBits(key.getHigh()), count) : 0) == index;
     }
 }

@@ -31,10 +31,12 @@ final class PlainComparison {
     private final Job.Window window;
     private final long largestSizeMs;
     private final long historyMs;
+    private final long startFromMs;
     private long minRangeStart = Long.MAX_VALUE;
 
     /** A copy that is more than {@code historyMs} late is compared only with the rows of that period. */
-    PlainComparison(Job.Window window, long historyMs) {
+    PlainComparison(Job.Window window, long historyMs, long startFromMs) {
+        this.startFromMs = startFromMs;
         this.window = window;
         this.historyMs = historyMs;
         largestSizeMs = window.findLargestSizeMs();
@@ -51,7 +53,7 @@ final class PlainComparison {
     }
 
     void addLateCopy(long key, long eventTimeMs, long effectiveTimeMs) {
-        long firstEnd = window.findNextWindowEnd(eventTimeMs);
+        long firstEnd = window.findNextWindowEnd(Math.max(eventTimeMs, startFromMs));
         long lastEnd = Math.min(effectiveTimeMs, eventTimeMs + largestSizeMs);
         if (firstEnd > lastEnd) {
             return;
@@ -60,7 +62,8 @@ final class PlainComparison {
         ranges.add(firstEnd);
         ranges.add(lastEnd);
         minRangeStart = Math.min(minRangeStart, firstEnd);
-        for (long end = firstEnd; end <= (window.emitsEveryWindow() ? lastEnd : firstEnd); end += window.slideMs()) {
+        long lastCausedEnd = window.emitsEveryWindow() ? lastEnd : window.findNextWindowEnd(eventTimeMs);
+        for (long end = firstEnd; end <= lastCausedEnd; end += window.slideMs()) {
             missingRows.add(Hashes.hashPair(key, end));
         }
     }

@@ -8,7 +8,9 @@ enum Reason {
     FUTURE,
     EXPIRED,
     LATE,
-    ON_TIME;
+    ON_TIME,
+    /** Not a class: a canonical copy, on time or late, that lacks a window key. */
+    MISSING_KEY;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

@@ -54,7 +54,7 @@ public final class Recount {
     public Recount(Job job, KeyShare share, int shardCount, Parallel parallel) {
         if (job.source().startFromMs() == Job.Source.LATEST) {
             throw new IllegalArgumentException(
-                    "source.start_from=latest requires --start-from with the submission time");
+                    "source.start_from=latest requires --start-from with start_ms from the job status");
         }
         this.job = job;
         this.share = share;
@@ -139,7 +139,7 @@ public final class Recount {
         if (horizonMs < END_MS && horizonMs >= lastSweepMs + SWEEP_INTERVAL_MS) {
             lastSweepMs = horizonMs;
             exceptions.evictLateCopiesBefore(horizonMs);
-            long overdueMs = horizonMs - job.findRetentionMs() - MAX_ROW_DELAY_MS;
+            long overdueMs = horizonMs - job.findStateDurationMs() - MAX_ROW_DELAY_MS;
             parallel.runEach(matchers, matcher -> matcher.reportUnmatchedThrough(overdueMs));
         }
     }
@@ -171,7 +171,8 @@ public final class Recount {
 
     /** Returns the number of expected rows that have not been received. */
     public long countMissingRows() {
-        return matchers.stream().mapToLong(RowMatcher::getMissingCount).sum();
+        return matchers.stream().mapToLong(RowMatcher::getMissingCount).sum()
+                + exceptions.getMissingKeys().getMissingCount();
     }
 
     public long findLatestExpectedTimeMs() {
@@ -186,6 +187,7 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
+        exceptions.getMissingKeys().reportUnmatchedRows(share.topic() == null);
         LogDigest input = new LogDigest();
         classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
         return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), violations));

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * Pairs the expected and the received rows of one topic by key and time, in either order of arrival. Only unmatched
  * rows are stored. A unique row's key is the hash of its value, and its time is its event time.
  */
-final class RowMatcher {
+sealed class RowMatcher permits UntimedRowMatcher {
     /** For an expected row: the input record's location, or {@link Locations#NONE}. */
     static final int LOCATION = 0;
 
@@ -92,7 +92,8 @@ final class RowMatcher {
         signedSlots.trim();
     }
 
-    private void addRow(long[] entries, int start, int sign) {
+    /** {@code sign} is 1 for a received row and -1 for an expected one. */
+    void addRow(long[] entries, int start, int sign) {
         long identity = Hashes.hashPair(entries[start + KEY], entries[start + TIME]);
         int signedSlot = signedSlots.remove(identity);
         if (signedSlot != 0) {

@@ -47,7 +47,7 @@ final class RowParser {
             return Recount.START_MS;
         }
         if (!share.containsKey(key)) {
-            return decoder.getNumber(Decoders.TIME_INDEX);
+            return decoder.getTimeMs(record.timestampMs());
         }
         if (!hasExpectedRecordKey(record)) {
             violations.addViolation(Violation.WRONG_RECORD_KEY, record.topic(), record::describeLocation);
@@ -55,7 +55,8 @@ final class RowParser {
         long[] entry = outbox.entry;
         entry[RowMatcher.LOCATION] = record.packLocation();
         entry[RowMatcher.KEY] = isCountTopic ? key.getHigh() : Hashes.hashValue(value);
-        for (int index = RowMatcher.TIME; index < entry.length; index++) {
+        entry[RowMatcher.TIME] = decoder.getTimeMs(record.timestampMs());
+        for (int index = RowMatcher.COUNTS; index < entry.length; index++) {
             entry[index] = decoder.getNumber(index - RowMatcher.TIME);
         }
         outbox.sendEntry(isCountTopic ? key.getHigh() : key.getLow());

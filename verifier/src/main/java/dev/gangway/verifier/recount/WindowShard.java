@@ -19,6 +19,9 @@ final class WindowShard {
     static final int COPY_EFFECTIVE_TIME = 2;
     static final int COPY_LENGTH = 3;
 
+    /** Bounds the memory of the comparison with the plain recount for a job whose records do not expire. */
+    private static final long MAX_COMPARED_LATENESS_MS = 300_000;
+
     /** The keys to decrement at each window end, and the position of the count in a row. */
     private record Size(long sizeMs, int rowIndex, TimeQueue removals) {}
 
@@ -34,13 +37,20 @@ final class WindowShard {
     private final RowMatcher matcher;
     private final PlainComparison plainComparison;
     private final long[] expectedRow;
+    private final long startFromMs;
     private long lastWindowEnd;
 
     @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
     private long prefetchedBits;
 
     WindowShard(Job job, Job.Window window, int maxKeyCount, Violations violations) {
-        plainComparison = new PlainComparison(window, job.source().isBackfill() ? 0 : job.findRetentionMs());
+        plainComparison = new PlainComparison(
+                window,
+                job.source().isBackfill()
+                        ? 0
+                        : job.deduplicate() != null ? job.findRetentionMs() : MAX_COMPARED_LATENESS_MS,
+                job.source().startFromMs());
+        startFromMs = job.source().startFromMs();
         this.window = window;
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
@@ -151,6 +161,9 @@ final class WindowShard {
     }
 
     private void expectRow(long key) {
+        if (lastWindowEnd <= startFromMs) {
+            return;
+        }
         expectedRow[RowMatcher.KEY] = key;
         expectedRow[RowMatcher.TIME] = lastWindowEnd;
         for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {

@@ -67,7 +67,9 @@ public final class VerifyCommand implements Callable<Integer> {
                     + " latency or recount: only that.")
     private Mode mode;
 
-    @Option(names = "--start-from", description = "Replaces source.start_from; required if that is 'latest'.")
+    @Option(
+            names = "--start-from",
+            description = "Replaces source.start_from; if that is 'latest', pass start_ms of 'job status'.")
     private @Nullable String startFrom;
 
     @Option(

@@ -45,11 +45,9 @@ class VerificationTest {
         assertThat(result.describeMismatches()).isEmpty();
         assertThat(result.recordCounts().values().stream().reduce(0L, Long::sum))
                 .isEqualTo(reference.getLog().size());
-        if (deduplicates) {
-            for (var window : reference.getJob().windows()) {
-                assertThat(result.plainDifferences())
-                        .containsEntry(window.outputTopic(), reference.compareWithPlainRecount(window));
-            }
+        for (var window : reference.getJob().windows()) {
+            assertThat(result.plainDifferences())
+                    .containsEntry(window.outputTopic(), reference.compareWithPlainRecount(window));
         }
         LatenessReport lateness = LatenessReport.attributeRecords(
                 reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of());

@@ -1,0 +1,111 @@
+package dev.gangway.verifier.recount;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.verifier.job.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Small logs for missing keys, jobs without an event time and jobs with a start time. */
+class JobOptionsRecountTest {
+    private static final String MISSING_CARD = "field card: missing";
+
+    private final List<LogRecord> records = new ArrayList<>();
+
+    @Test
+    void requiresOneMissingKeyRowForCanonicalCopyOnly() {
+        Job job = createJob("time", Job.Source.EARLIEST);
+        addRecord("input", 1000, null, "{'id':1,'time':1000}");
+        addRecord("input", 1001, null, "{'id':1,'time':1000}");
+        addRecord("unique", 0, null, "{'id':1,'time':1000}");
+        assertThat(listViolations(job)).containsExactly(Violation.MISSING_EXCEPTION);
+
+        addException("missing_key", 0, "1", "another field");
+        assertThat(listViolations(job)).containsExactly(Violation.WRONG_EXCEPTION);
+
+        records.remove(records.size() - 1);
+        addException("missing_key", 0, "1", MISSING_CARD);
+        assertThat(listViolations(job)).isEmpty();
+
+        addException("missing_key", 1, "1", MISSING_CARD);
+        assertThat(listViolations(job)).containsExactly(Violation.WRONG_EXCEPTION);
+    }
+
+    @Test
+    void emptyIdIsMalformed() {
+        Job job = createJob("time", Job.Source.EARLIEST);
+        addRecord("input", 1000, null, "{'id':'','card':7,'time':1000}");
+        assertThat(listViolations(job)).containsExactly(Violation.MISSING_EXCEPTION);
+
+        addException("malformed", 0, "", "field id: empty");
+        assertThat(listViolations(job)).isEmpty();
+    }
+
+    @Test
+    void usesAppendTimeWithoutEventTimeField() {
+        Job job = createJob(null, Job.Source.EARLIEST);
+        LongStream.of(1000, 1100, 1101).forEach(timeMs -> addRecord("input", timeMs, null, "{'id':1,'card':7}"));
+        addRecord("counts", 0, "7", "{'card':7,'window_end':1001,'count':1}");
+        addRecord("counts", 0, "7", "{'card':7,'window_end':1102,'count':2}");
+        addRecord("unique", 0, null, "{'id':1,'card':7}");
+        assertThat(listViolations(job)).containsExactly(Violation.MISSING_ROW);
+
+        addRecord("unique", 0, null, "{'id':1,'card':7}");
+        assertThat(listViolations(job)).isEmpty();
+
+        addRecord("unique", 0, null, "{'id':1,'card':7}");
+        assertThat(listViolations(job)).containsExactly(Violation.UNEXPECTED_ROW);
+    }
+
+    @Test
+    void firstRowsAfterStartTimeIncludeEarlierEvents() {
+        addRecord("input", 900, null, "not JSON");
+        addRecord("input", 990, null, "{'id':1,'card':7,'time':950}");
+        addRecord("input", 999, null, "{'id':2,'card':7,'time':1000}");
+        addRecord("input", 1010, null, "{'id':1,'card':7,'time':1010}");
+        addRecord("unique", 0, null, "{'id':2,'card':7,'time':1000}");
+        addRecord("counts", 0, "7", "{'card':7,'window_end':1001,'count':2}");
+
+        assertThat(listViolations(createJob("time", 1000))).isEmpty();
+        assertThat(listViolations(createJob("time", 1001))).containsOnly(Violation.UNEXPECTED_ROW);
+    }
+
+    private static Job createJob(String eventTimeField, long startFromMs) {
+        return new Job(
+                new Job.Source("input", null, eventTimeField, 0, 10, 0, 0, false, startFromMs),
+                new Job.Deduplicate("id", 100, "unique"),
+                List.of(new Job.Window("card", List.of(200L), List.of("count"), 1, false, "counts")),
+                "exceptions");
+    }
+
+    private void addException(String reason, long offset, String id, String detail) {
+        addRecord(
+                "exceptions",
+                0,
+                id,
+                String.format(
+                        "{'reason':'%s','partition':0,'offset':%d,'watermark':900,'event_id':'%s','detail':'%s'}",
+                        reason, offset, id, detail));
+    }
+
+    private void addRecord(String topic, long timestampMs, String key, String value) {
+        long offset =
+                records.stream().filter(record -> record.topic().equals(topic)).count();
+        records.add(new LogRecord(
+                topic,
+                0,
+                offset,
+                timestampMs,
+                key == null ? null : key.getBytes(UTF_8),
+                value.replace('\'', '"').getBytes(UTF_8)));
+    }
+
+    private List<Violation> listViolations(Job job) {
+        return Recount.checkRecords(job, records).mismatches().stream()
+                .map(RecountResult.Mismatch::kind)
+                .toList();
+    }
+}
