@@ -12,7 +12,8 @@ import promisecheck.RecordingConsumer.Row;
 /** Checks each input record's class against the exceptions topic, and bounds the watermarks that are not reported. */
 record Classifier(Workload workload, Report report) {
     /** {@code reason} is null without an exception row; otherwise both bounds are the reported watermark. */
-    record ClassifiedRecord(SentRecord sent, @Nullable String reason, long minWatermark, long maxWatermark) {
+    record ClassifiedRecord(
+            SentRecord sent, @Nullable String reason, long minWatermark, long maxWatermark, boolean hasMissingKeyRow) {
         boolean isReportedLate() {
             return "late".equals(reason);
         }
@@ -38,13 +39,21 @@ record Classifier(Workload workload, Report report) {
 
     List<List<ClassifiedRecord>> classifyRecords(List<List<SentRecord>> input, List<Row> exceptionRows) {
         Map<Position, JsonNode> exceptions = new HashMap<>();
+        Map<Position, JsonNode> missingKeys = new HashMap<>();
         for (Row row : exceptionRows) {
             JsonNode exception = Codec.parseJson(row.value());
             Position position = new Position(
                     exception.required("partition").asInt(),
                     exception.required("offset").asLong());
+            boolean isMissingKey = exception.required("reason").asText().equals("missing_key");
             report.checkPromise(
-                    "each exception is emitted once", exceptions.put(position, exception) == null, exception::toString);
+                    "each exception is emitted once",
+                    (isMissingKey ? missingKeys : exceptions).put(position, exception) == null,
+                    exception::toString);
+            report.checkPromise(
+                    "a missing_key exception names the field",
+                    !isMissingKey || exception.required("detail").asText().contains("account"),
+                    exception::toString);
             report.checkPromise(
                     "an exception has its event_id as record key, and no window key in detail",
                     Objects.equals(row.key(), exception.required("event_id").textValue())
@@ -52,14 +61,17 @@ record Classifier(Workload workload, Report report) {
                     exception::toString);
         }
         List<List<ClassifiedRecord>> partitions = input.stream()
-                .map(records -> classifyPartition(records, exceptions))
+                .map(records -> classifyPartition(records, exceptions, missingKeys))
                 .toList();
         report.checkPromise(
-                "each exception names an input record", exceptions.isEmpty(), () -> exceptions.size() + " do not");
+                "each exception names an input record",
+                exceptions.isEmpty() && missingKeys.isEmpty(),
+                () -> exceptions.size() + missingKeys.size() + " do not");
         return partitions;
     }
 
-    private List<ClassifiedRecord> classifyPartition(List<SentRecord> records, Map<Position, JsonNode> exceptions) {
+    private List<ClassifiedRecord> classifyPartition(
+            List<SentRecord> records, Map<Position, JsonNode> exceptions, Map<Position, JsonNode> missingKeys) {
         long[] maxWatermarks = new long[records.size()];
         long maxWatermark = Long.MAX_VALUE;
         for (int index = records.size() - 1; index >= 0; index--) {
@@ -98,7 +110,8 @@ record Classifier(Workload workload, Report report) {
                         record.event.id().equals(exception.get("event_id").asText()),
                         exception::toString);
             }
-            classified.add(new ClassifiedRecord(record, reason, minWatermark, maxWatermarks[index]));
+            boolean hasMissingKeyRow = missingKeys.remove(new Position(record.partition, record.offset)) != null;
+            classified.add(new ClassifiedRecord(record, reason, minWatermark, maxWatermarks[index], hasMissingKeyRow));
         }
         return classified;
     }

@@ -83,10 +83,22 @@ record Codec(Workload workload) {
         return new Event(id, eventTime, account, terminal, value, false);
     }
 
+    Event createEventWithoutAccount(String id, long eventTime, Random random) {
+        Event event = createEvent(id, eventTime, random);
+        byte[] value = workload.isJson()
+                ? replaceText(event.value(), "\"account\"", "\"other\"")
+                : encodeAvro(id, eventTime, null, event.terminal(), random);
+        return new Event(id, eventTime, null, event.terminal(), value, false);
+    }
+
+    private static byte[] replaceText(byte[] value, String text, String replacement) {
+        return new String(value, UTF_8).replace(text, replacement).getBytes(UTF_8);
+    }
+
     Event createMalformedEvent(long eventTime, Random random) {
         Event event = createEvent(createId(random), eventTime, random);
         byte[] valid = event.value();
-        String missingField = workload.hasDeduplication() ? "\"ref\"" : "\"account\"";
+        boolean hasTextId = workload.hasDeduplication() && workload.idType() == Workload.IdType.STRING;
         byte[] value =
                 switch (random.nextInt(5)) {
                     case 0 -> null;
@@ -96,13 +108,14 @@ record Codec(Workload workload) {
                                 .put(valid)
                                 .put(valid)
                                 .array();
-                    case 3 -> replaceWithInvalidUtf8(valid, event.account());
-                    default ->
-                        workload.isJson()
-                                ? new String(valid, UTF_8)
-                                        .replace(missingField, "\"other\"")
-                                        .getBytes(UTF_8)
-                                : encodeAvro(event.id(), eventTime, null, event.terminal(), random);
+                    case 3 -> workload.isJson() ? replaceWithInvalidUtf8(valid, event.account()) : null;
+                    default -> {
+                        if (hasTextId) {
+                            yield createEvent("", eventTime, random).value();
+                        }
+                        String requiredField = workload.hasDeduplication() ? "\"ref\"" : "\"when\"";
+                        yield workload.isJson() ? replaceText(valid, requiredField, "\"other\"") : new byte[0];
+                    }
                 };
         return new Event(event.id(), eventTime, event.account(), event.terminal(), value, true);
     }
@@ -143,7 +156,6 @@ record Codec(Workload workload) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(output, null);
         try {
-            // No byte of the serial is an ASCII digit or letter, so replaceWithInvalidUtf8 finds the account.
             encoder.writeLong(random.nextInt(1 << 20) | 1L << 27);
             encoder.writeIndex(account == null ? 0 : 1);
             if (account != null) {

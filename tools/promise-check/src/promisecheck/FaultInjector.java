@@ -20,7 +20,11 @@ final class FaultInjector {
         ALL_LOG_NODES,
         ALL_WORKERS,
         ALL_COORDINATORS,
-        WHOLE_CLUSTER
+        WHOLE_CLUSTER;
+
+        boolean includesLogNode() {
+            return this != WORKER && this != ALL_WORKERS && this != COORDINATOR_LEADER && this != ALL_COORDINATORS;
+        }
     }
 
     enum Action {

@@ -1,5 +1,10 @@
 package promisecheck;
 
+import dev.gangway.verifier.lateness.LateCause;
+import dev.gangway.verifier.lateness.LateRecordClassifier;
+import dev.gangway.verifier.lateness.Outage;
+import dev.gangway.verifier.lateness.Send;
+import dev.gangway.verifier.lateness.SendRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -7,9 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import promisecheck.Classifier.ClassifiedRecord;
+import promisecheck.FaultInjector.Action;
 import promisecheck.FaultInjector.Interval;
 
-/** Decides for each late record that was created on schedule whether the watermark had to wait for its producer. */
+/** Checks that no fault, and no pause of a steady producer, made a record late. */
 record LatenessChecker(Workload workload, List<Interval> faults, Report report) {
     private static final long ACTIVE_GAP_MS = 50;
     private static final long ACTIVE_DURATION_MS = 1_000;
@@ -29,12 +35,55 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
             checkProducer(producerRecords, causeCounts);
         }
         Report.printLine("records created on schedule: %s", causeCounts);
+        checkCauses(records);
         Map<Long, Long> lateCountsBySecond = new TreeMap<>();
         records.stream()
                 .filter(record -> record.sent().isOnSchedule && record.reason() != null)
                 .filter(record -> !workload.traffic().isIrregular() || record.sent().producerIndex > 0)
                 .forEach(record -> lateCountsBySecond.merge(record.sent().appendTime / 1000, 1L, Long::sum));
         Report.printLine("late records of the regular producers, by epoch second: %s", lateCountsBySecond);
+    }
+
+    /** Attributes each late record of the schedule to its application or to one of the four exceptions. */
+    private void checkCauses(List<ClassifiedRecord> records) {
+        List<Send> sends = new ArrayList<>();
+        List<Send> lateSends = new ArrayList<>();
+        for (ClassifiedRecord record : records) {
+            SentRecord sent = record.sent();
+            if (sent.isOnSchedule && sent.appendTime - record.getEventTime() > workload.outOfOrdernessMs()) {
+                Send send = Send.createContinuousSend(
+                        sent.partition,
+                        sent.offset,
+                        sent.producerIndex,
+                        record.getEventTime(),
+                        sent.readyTime,
+                        sent.appendTime);
+                sends.add(send);
+                if (record.reason() != null) {
+                    lateSends.add(send);
+                }
+            }
+        }
+        List<Outage> outages = faults.stream()
+                .filter(interval -> interval.fault().target().includesLogNode())
+                .map(interval -> new Outage(
+                        interval.fault().action() == Action.PAUSE ? Outage.Kind.SILENCE : Outage.Kind.REFUSAL,
+                        interval.startTime(),
+                        interval.endTime()))
+                .toList();
+        List<LateCause> causes = new LateRecordClassifier(
+                        new SendRecord(workload.traffic().producerCount(), sends),
+                        outages,
+                        workload.outOfOrdernessMs(),
+                        Workload.FAILOVER_TIMEOUT_MS)
+                .classifySends(lateSends);
+        Report.printLine("late records by cause: %s", LateCause.countCauses(causes));
+        for (int index = 0; index < causes.size(); index++) {
+            report.checkPromise(
+                    "a record is late only if it was sent late, or through one of the four exceptions",
+                    causes.get(index) != LateCause.UNEXPLAINED,
+                    lateSends.get(index)::describeDelays);
+        }
     }
 
     /**

@@ -14,6 +14,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class RecordingProducer extends Thread {
     private static final List<String> COMPRESSION_TYPES = List.of("none", "gzip", "snappy", "lz4", "zstd");
     private static final int DISORDER_MS = 20;
+    private static final long MIN_BLOCKED_MS = 5;
 
     private final Workload workload;
     private final Codec codec;
@@ -22,6 +23,9 @@ final class RecordingProducer extends Thread {
     private final Report report;
     private final KafkaProducer<byte[], byte[]> producer;
     private final List<SentRecord> records = new ArrayList<>();
+    /** The time for which the producer has blocked this thread since it was last on schedule. */
+    private long blockedMs;
+
     private volatile long pauseEndTime;
     private volatile long endTime = Long.MAX_VALUE;
 
@@ -68,6 +72,7 @@ final class RecordingProducer extends Thread {
             for (long index = 0; startTime + index * intervalMs < endTime; index++) {
                 long scheduledTime = startTime + (long) (index * intervalMs);
                 while (System.currentTimeMillis() < Math.max(scheduledTime, pauseEndTime)) {
+                    blockedMs = 0;
                     LockSupport.parkNanos(1_000_000);
                 }
                 Event event =
@@ -85,7 +90,7 @@ final class RecordingProducer extends Thread {
     }
 
     private Event createIrregularEvent(long scheduledTime) {
-        long retentionMs = workload.getExpiryMs();
+        long retentionMs = workload.getStateDurationMs();
         int recordsPerRetention = (int) (retentionMs * workload.traffic().eventsPerSecond() / 1000)
                 / workload.traffic().producerCount();
         Event earlier = records.get(
@@ -94,7 +99,7 @@ final class RecordingProducer extends Thread {
         long restampedTime = earlier.eventTime() + retentionMs + random.nextInt(-1, 2);
         String id = codec.createId(random);
         long[] extremeTimes = {0, -1, scheduledTime / 1000, scheduledTime * 1000, Long.MIN_VALUE, Long.MAX_VALUE};
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(10)) {
             case 0, 1 -> earlier;
             case 2 -> codec.createEvent(earlier.id(), scheduledTime, random);
             case 3 -> codec.createEvent(earlier.id(), restampedTime, random);
@@ -102,12 +107,14 @@ final class RecordingProducer extends Thread {
             case 5 -> codec.createEvent(id, scheduledTime - random.nextLong(2 * retentionMs), random);
             case 6 -> codec.createEvent(id, scheduledTime + random.nextLong(2 * Workload.CLOCK_SKEW_MS), random);
             case 7 -> codec.createEvent(id, extremeTimes[random.nextInt(extremeTimes.length)], random);
+            case 8 -> codec.createEventWithoutAccount(random.nextBoolean() ? id : earlier.id(), scheduledTime, random);
             default -> codec.createMalformedEvent(scheduledTime, random);
         };
     }
 
     private void sendEvent(Event event, boolean isOnSchedule, int partition) {
         SentRecord record = new SentRecord(event, producerIndex, isOnSchedule);
+        record.readyTime = record.sendTime - blockedMs;
         records.add(record);
         Integer chosenPartition = workload.traffic().isSticky() ? null : partition;
         producer.send(
@@ -121,5 +128,7 @@ final class RecordingProducer extends Thread {
                         report.checkPromise("every send is acknowledged", false, error::toString);
                     }
                 });
+        long callDurationMs = System.currentTimeMillis() - record.sendTime;
+        blockedMs += callDurationMs >= MIN_BLOCKED_MS ? callDurationMs : 0;
     }
 }

@@ -37,6 +37,15 @@ record ResultChecker(
         if (workload.hasDeduplication()) {
             canonical = checkUniqueRows(canonical);
         }
+        Set<SentRecord> canonicalSends =
+                canonical.stream().map(ClassifiedRecord::sent).collect(Collectors.toSet());
+        for (ClassifiedRecord record : records) {
+            boolean lacksKey = record.sent().event.account() == null && canonicalSends.contains(record.sent());
+            report.checkPromise(
+                    "exactly the canonical copies that lack a key have a missing_key exception",
+                    record.hasMissingKeyRow() == lacksKey,
+                    record::toString);
+        }
         for (Workload.Window window : workload.windows()) {
             checkCountRows(window, canonical);
         }
@@ -126,9 +135,12 @@ record ResultChecker(
 
     private void checkCountRows(Workload.Window window, List<ClassifiedRecord> canonical) throws IOException {
         Set<CountRow> expectedRows = new HashSet<>();
-        canonical.stream()
-                .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())))
-                .forEach((key, records) -> expectedRows.addAll(computeCountRows(window, key, records)));
+        Map<String, List<ClassifiedRecord>> recordsByKey = canonical.stream()
+                .filter(record -> record.sent().event.getKey(window.keyField()) != null)
+                .collect(Collectors.groupingBy(record -> record.sent().event.getKey(window.keyField())));
+        recordsByKey.forEach((key, records) ->
+                expectedRows.addAll(computeCountRows(window, key, records, listWindowEnds(window, records))));
+        printPlainDifference(window, recordsByKey);
         Codec codec = new Codec(workload);
         Map<String, TopicPartition> partitionsByKey = new HashMap<>();
         Map<String, Long> lastWindowEnds = new HashMap<>();
@@ -166,8 +178,30 @@ record ResultChecker(
                 latencies.get(latencies.size() - 1));
     }
 
+    /** The plain recount is what the same canonical copies give if none is late. */
+    private static void printPlainDifference(Workload.Window window, Map<String, List<ClassifiedRecord>> recordsByKey) {
+        long changedCount = 0;
+        long missingCount = 0;
+        for (List<ClassifiedRecord> records : recordsByKey.values()) {
+            List<ClassifiedRecord> onTime = records.stream()
+                    .map(record -> new ClassifiedRecord(record.sent(), null, 0, 0, false))
+                    .toList();
+            Set<Long> windowEnds = listWindowEnds(window, records);
+            Set<CountRow> plainRows = new HashSet<>(computeCountRows(window, "", onTime, windowEnds));
+            changedCount += computeCountRows(window, "", records, windowEnds).stream()
+                    .filter(row -> !plainRows.contains(row))
+                    .count();
+            missingCount += listWindowEnds(window, onTime).stream()
+                    .filter(windowEnd -> !windowEnds.contains(windowEnd))
+                    .count();
+        }
+        Report.printLine(
+                "%s: %d rows differ from the plain recount, %d are missing",
+                window.getTopic(), changedCount, missingCount);
+    }
+
     /** An event is counted at each window_end above its effective time and at most event_time + size. */
-    private static List<CountRow> computeCountRows(Workload.Window window, String key, List<ClassifiedRecord> records) {
+    private static Set<Long> listWindowEnds(Workload.Window window, List<ClassifiedRecord> records) {
         long slideMs = window.slideMs();
         Set<Long> windowEnds = new TreeSet<>();
         for (ClassifiedRecord record : records) {
@@ -179,6 +213,11 @@ record ResultChecker(
                 windowEnds.add(windowEnd);
             }
         }
+        return windowEnds;
+    }
+
+    private static List<CountRow> computeCountRows(
+            Workload.Window window, String key, List<ClassifiedRecord> records, Set<Long> windowEnds) {
         List<CountRow> rows = windowEnds.stream()
                 .map(end -> new CountRow(key, end, new ArrayList<>()))
                 .toList();

@@ -8,6 +8,9 @@ final class SentRecord {
     final boolean isOnSchedule;
 
     final long sendTime = System.currentTimeMillis();
+    /** When the record would have been passed to the producer, had the producer never blocked. */
+    long readyTime;
+
     long acknowledgementTime;
     long appendTime;
     int partition;

@@ -1,5 +1,6 @@
 package promisecheck;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +21,7 @@ record Workload(
     static final String EXCEPTION_TOPIC = "audit.exceptions";
     static final long CLOCK_SKEW_MS = 3_000;
     static final long PRODUCER_TIMEOUT_MS = 2_000;
+    static final long FAILOVER_TIMEOUT_MS = 75_000;
 
     enum IdType {
         FIXED,
@@ -74,7 +76,7 @@ record Workload(
 
     /** The result deduplicates, so that its records take both rounds of the shuffle. */
     Workload scaleJob(int newParallelism) {
-        long newRetentionMs = getExpiryMs();
+        long newRetentionMs = getStateDurationMs();
         return new Workload(
                 isJson, idType, partitionCount, newParallelism, outOfOrdernessMs, newRetentionMs, windows, traffic);
     }
@@ -88,6 +90,11 @@ record Workload(
     }
 
     long getExpiryMs() {
+        return hasDeduplication() ? retentionMs : Duration.ofDays(3650).toMillis();
+    }
+
+    /** Returns the period over which copies and delayed events are spread. */
+    long getStateDurationMs() {
         return hasDeduplication() ? retentionMs : getLargestSizeMs();
     }
 

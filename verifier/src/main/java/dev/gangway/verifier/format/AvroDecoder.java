@@ -78,8 +78,12 @@ final class AvroDecoder extends RecordDecoder {
     }
 
     private void readBytes(BinaryDecoder decoder, Field field, long encodedLength, boolean isText) throws IOException {
-        if (encodedLength < 0 || encodedLength > MAX_KEY_BYTES) {
-            throw new IOException("length=" + encodedLength + " is outside 0.." + MAX_KEY_BYTES);
+        if (encodedLength < 0) {
+            throw new IOException("length=" + encodedLength + " is negative");
+        }
+        if (encodedLength > MAX_KEY_BYTES) {
+            decoder.skipFixed(Math.toIntExact(Math.min(encodedLength, Integer.MAX_VALUE)));
+            return;
         }
         int length = (int) encodedLength;
         decoder.readFixed(buffer, 0, length);

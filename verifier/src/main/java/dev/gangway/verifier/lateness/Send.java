@@ -21,6 +21,12 @@ public record Send(
         long idleSinceMs,
         long activeSinceMs,
         boolean isFirst) {
+    /** Returns the send of a new event by a producer that is never idle. */
+    public static Send createContinuousSend(
+            int partition, long offset, int producer, long eventTimeMs, long readyTimeMs, long appendTimeMs) {
+        return new Send(partition, offset, producer, "", false, eventTimeMs, readyTimeMs, appendTimeMs, 0, 0, false);
+    }
+
     static Send parseFields(String[] fields) {
         return new Send(
                 Integer.parseInt(fields[1]),

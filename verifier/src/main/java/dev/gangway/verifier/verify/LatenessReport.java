@@ -11,13 +11,11 @@ import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.LateRecord;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The late and expired records by cause.
@@ -31,8 +29,7 @@ record LatenessReport(Map<LateCause, Long> counts, List<String> examples) {
 
     static LatenessReport attributeRecords(
             Job job, List<LateRecord> lateRecords, SendRecord sendRecord, List<Outage> outages) {
-        Map<LateCause, Long> counts = new EnumMap<>(LateCause.class);
-        Stream.of(LateCause.values()).forEach(cause -> counts.put(cause, 0L));
+        Map<LateCause, Long> counts = LateCause.countCauses(List.of());
         Map<Location, Send> sendsByLocation = new HashMap<>();
         Map<Long, Send> originalsById = new HashMap<>();
         KeyHash eventId = new KeyHash();
