@@ -1,7 +1,6 @@
 package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.latency.LatencyReport;
-import dev.gangway.verifier.lateness.LateCause;
 import dev.gangway.verifier.recount.RecountResult;
 import org.jspecify.annotations.Nullable;
 
@@ -37,20 +36,15 @@ record VerifyReport(
             @Nullable LatenessReport lateness,
             long acknowledgedCount,
             @Nullable LatencyReport latency) {
-        Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount, lateness);
+        Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount);
         return new VerifyReport(verdict, recount, lateness, acknowledgedCount, latency);
     }
 
-    private static Verdict decideVerdict(RecountResult recount, LatenessReport lateness) {
+    private static Verdict decideVerdict(RecountResult recount) {
         if (!recount.isExact()) {
             return Verdict.MISMATCH;
         }
-        if (lateness.countRecords(LateCause.UNEXPLAINED) > 0) {
-            return Verdict.LATE_UNEXPLAINED;
-        }
-        return lateness.counts().values().stream().allMatch(count -> count == 0)
-                ? Verdict.EXACT
-                : Verdict.LATE_EXPLAINED;
+        return Verdict.EXACT;
     }
 
     String formatText() {

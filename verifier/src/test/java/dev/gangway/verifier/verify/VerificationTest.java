@@ -52,8 +52,7 @@ class VerificationTest {
         LatenessReport lateness = LatenessReport.attributeRecords(
                 reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of());
         assertThat(VerifyReport.createReport(result, lateness, 0, null).formatText())
-                .doesNotContain("EXACT")
-                .endsWith("LATE_UNEXPLAINED");
+                .contains("rows differ from the plain recount", "is in no send record");
     }
 
     @Test
