@@ -97,8 +97,11 @@ final class ProcessDisk implements Disk {
 
     @Override
     public void syncFile(String path, Callback callback) {
-        submitDurableMutation(
-                path, 0, callback, fileSystem -> fileSystem.getFile(path).syncContent());
+        submitMutation(path, true, callback, fileSystem -> {
+SimulatedFile file = fileSystem.getFile(path);
+try { device.checkSync(path); } catch (IOException error) { file.failSync(); throw error; }
+file.syncContent();
+});
     }
 
     @Override

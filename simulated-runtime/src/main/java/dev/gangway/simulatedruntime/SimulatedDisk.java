@@ -1,4 +1,6 @@
 package dev.gangway.simulatedruntime;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +22,7 @@ public final class SimulatedDisk {
     private Latency latency = DEFAULT_LATENCY;
     private long totalBytes = 64L << 30;
     private double failureProbability;
+private @Nullable Pattern failingSyncPattern;
     private boolean hung;
     private boolean full;
 
@@ -60,7 +63,7 @@ public final class SimulatedDisk {
         this.totalBytes = totalBytes;
     }
 
-    /** Each asynchronous operation fails with this probability. A failed write stores a prefix of its data. */
+    /** Each asynchronous operation fails with this probability. A failed write stores a prefix of its data, and a failed sync is like that of {@link #failNextSync}. */
     public void setFailureProbability(double probability) {
         failureProbability = probability;
     }
@@ -69,6 +72,7 @@ public final class SimulatedDisk {
     public void clearFaults() {
         latency = DEFAULT_LATENCY;
         failureProbability = 0;
+failingSyncPattern = null;
         full = false;
         setHung(false);
     }
@@ -85,7 +89,30 @@ public final class SimulatedDisk {
         getFile(path).invertByte(position);
     }
 
-    /** Deletes everything. Stop the host's process first. */
+    /** Overwrites a range of the file with zeros, up to its end. */
+public void zeroRange(String path, int position, int length) {
+getFile(path).zeroRange(position, length);
+}
+
+/** Durably deletes a file, or a directory with its content, at once. */
+public void deletePath(String path) { fileSystem.deletePath(path); }
+
+/**
+ * The next sync of a file whose path matches {@code regex} fails. As in Linux, the unsynced writes stay readable, and no
+ * later sync stores them.
+ */
+public void failNextSync(String regex) { failingSyncPattern = Pattern.compile(regex); }
+
+/** Throws if the sync of {@code path} is chosen to fail. */
+void checkSync(String path) throws IOException {
+if (failingSyncPattern != null && failingSyncPattern.matcher(path).matches()) {
+failingSyncPattern = null;
+throw new IOException(path + ": Input/output error");
+}
+checkOperation(path, 0);
+}
+
+/** Deletes everything. Stop the host's process first. */
     public void eraseFiles() {
         fileSystem = new SimulatedFileSystem();
     }

@@ -68,10 +68,13 @@ final class SimulatedFileSystem {
     }
 
     void deletePath(String path) {
-        String prefix = path + "/";
-        files.keySet().removeIf(other -> other.equals(path) || other.startsWith(prefix));
-        directories.removeIf(other -> other.equals(path) || other.startsWith(prefix));
-        recountUsedBytes();
+        // '0' is the character after '/'.
+for (NavigableMap<String, SimulatedFile> deleted : List.of(files.subMap(path, true, path, true), files.subMap(path + "/", true, path + "0", false))) {
+usedBytes -= deleted.values().stream().mapToLong(SimulatedFile::getSize).sum();
+deleted.clear();
+}
+directories.remove(path);
+directories.subSet(path + "/", path + "0").clear();
     }
 
     long getUsedBytes() {

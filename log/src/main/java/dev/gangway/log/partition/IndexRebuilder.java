@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives the index file of one segment from its entries. */
 public final class IndexRebuilder {
     private final ShardState state = new ShardState();
+    private @Nullable SegmentStart start;
     private @Nullable SegmentIndex segment;
 
     /** Consumes validated entries that continue the segment. */
@@ -16,10 +17,19 @@ public final class IndexRebuilder {
         while (entries.isReadable()) {
             EntryEffect effect = state.applyEntry(Entries.readEntry(entries));
             if (segment == null) {
+                start = SegmentStart.fromEffect(effect);
                 segment = effect.newSegment();
             }
             Objects.requireNonNull(segment).addEffect(effect);
         }
+    }
+
+    SegmentStart getStart() {
+        return Objects.requireNonNull(start);
+    }
+
+    SegmentIndex getSegment() {
+        return Objects.requireNonNull(segment);
     }
 
     public ByteBuf encodeFile(ByteBufAllocator allocator) {

@@ -42,11 +42,30 @@ public final class SegmentIndex {
     private long endClockMs;
     private long firstBatchClockMs = Long.MAX_VALUE;
     private int summaryBytes;
+    private boolean gap;
 
     SegmentIndex(long basePosition, long dataPosition, PartitionBounds bounds) {
         this.basePosition = basePosition;
         this.dataPosition = dataPosition;
         endBounds = bounds;
+    }
+
+    /** Stands for the segments that the replica lacks, from {@code basePosition} up to the start of {@code next}. */
+    static SegmentIndex createGap(long basePosition, long dataPosition, SegmentStart next) {
+        SegmentIndex index = new SegmentIndex(basePosition, dataPosition, next.bounds());
+        index.endPosition = next.position();
+        index.endClockMs = next.clockMs();
+        index.gap = true;
+        return index;
+    }
+
+    /** Whether this index has only the bounds of segments that the replica lacks. */
+    public boolean isGap() {
+        return gap;
+    }
+
+    SegmentStart getNextStart() {
+        return new SegmentStart(endPosition, endClockMs, endBounds);
     }
 
     void addEffect(EntryEffect effect) {
@@ -125,6 +144,24 @@ public final class SegmentIndex {
             }
             callback.accept(run);
         });
+    }
+
+    /** Yields whether the stored runs from {@code firstSlot} on are intact. */
+    void verifyRuns(ShardFiles files, int firstSlot, Consumer<Boolean> callback) {
+        for (int slot = firstSlot; slot < batchCounts.length; slot++) {
+            if (batchCounts[slot] > 0) {
+                int nextSlot = slot + 1;
+                readRun(files, slot, run -> {
+                    if (run == null) {
+                        callback.accept(false);
+                    } else {
+                        verifyRuns(files, nextSlot, callback);
+                    }
+                });
+                return;
+            }
+        }
+        callback.accept(true);
     }
 
     /** Encodes the index file. Its bytes depend only on the segment's entries, so a repair reproduces them. */

@@ -10,10 +10,11 @@ import java.util.TreeMap;
 
 /** What readers may see of a shard: the effects that no failure can undo. */
 public final class ShardIndex {
-    /** Ascending; the last one is open. */
+    /** Ascending and consecutive, with a {@linkplain SegmentIndex#isGap placeholder} for each gap; the last one is open. */
     private final List<SegmentIndex> segments = new ArrayList<>();
 
     private final NavigableMap<Long, List<LogEvent>> eventsByTimeMs = new TreeMap<>();
+    private final NavigableMap<Long, SegmentIndex> gapsByBase = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
     private long batchCount;
     private long clockMs;
@@ -22,6 +23,9 @@ public final class ShardIndex {
     void applyEffect(EntryEffect effect) {
         SegmentIndex newSegment = effect.newSegment();
         if (newSegment != null) {
+            if (newSegment.getBasePosition() > getEndPosition()) {
+                addGap(SegmentStart.fromEffect(effect));
+            }
             segments.add(newSegment);
         }
         getOpenSegment().addEffect(effect);
@@ -30,9 +34,91 @@ public final class ShardIndex {
         clockMs = effect.clockMs();
         attempt = effect.attempt();
         logStart = effect.logStart();
-        while (segments.get(0).getBasePosition() < logStart.indexPosition()) {
-            eventsByTimeMs.headMap(segments.remove(0).getEndClockMs(), true).clear();
+        if (segments.get(0).getBasePosition() < logStart.indexPosition()) {
+            removeTrimmedSegments();
         }
+    }
+
+    private void removeTrimmedSegments() {
+        int trimCount = findSegmentIndex(logStart.indexPosition());
+        if (trimCount > 0) {
+            eventsByTimeMs
+                    .headMap(segments.get(trimCount - 1).getEndClockMs(), true)
+                    .clear();
+            segments.subList(0, trimCount).clear();
+        }
+        gapsByBase.headMap(logStart.indexPosition()).clear();
+        SegmentIndex first = segments.get(0);
+        if (first.isGap()) {
+            segments.set(0, createGap(logStart.indexPosition(), logStart.dataPosition(), first.getNextStart()));
+        }
+    }
+
+    /** The index of the first segment that ends after {@code position}. */
+    private int findSegmentIndex(long position) {
+        return BinarySearch.findFirstIndex(
+                0, segments.size(), index -> segments.get(index).getEndPosition() > position);
+    }
+
+    private long getEndPosition() {
+        return segments.isEmpty() ? 0 : getOpenSegment().getEndPosition();
+    }
+
+    /** Adds a gap from the end of the last segment up to {@code next}. */
+    void addGap(SegmentStart next) {
+        long base = getEndPosition();
+        long dataPosition = segments.isEmpty() ? 0 : getOpenSegment().getDataPosition();
+        if (!segments.isEmpty() && getOpenSegment().isGap()) {
+            base = segments.remove(segments.size() - 1).getBasePosition();
+        }
+        segments.add(createGap(base, dataPosition, next));
+    }
+
+    private SegmentIndex createGap(long base, long dataPosition, SegmentStart next) {
+        SegmentIndex gap = SegmentIndex.createGap(base, dataPosition, next);
+        gapsByBase.put(base, gap);
+        return gap;
+    }
+
+    /** Replaces a part of a gap. A segment before the log start, which holds only data of later ones, is ignored. */
+    void fillGap(SegmentStart start, SegmentIndex segment) {
+        if (segment.getBasePosition() < segments.get(0).getBasePosition()) {
+            return;
+        }
+        int gapIndex = findSegmentIndex(segment.getBasePosition());
+        SegmentIndex gap = segments.remove(gapIndex);
+        gapsByBase.remove(gap.getBasePosition());
+        if (segment.getEndPosition() < gap.getEndPosition()) {
+            segments.add(gapIndex, createGap(segment.getEndPosition(), segment.getDataPosition(), gap.getNextStart()));
+        }
+        segments.add(gapIndex, segment);
+        if (gap.getBasePosition() < segment.getBasePosition()) {
+            segments.add(gapIndex, createGap(gap.getBasePosition(), gap.getDataPosition(), start));
+        }
+        addEvents(segment.getEvents());
+    }
+
+    /** Removes the segments from {@code base} on, which become a gap once the next segment starts. */
+    void removeSegments(long base) {
+        List<SegmentIndex> removed = segments.subList(findSegmentIndex(base), segments.size());
+        removed.forEach(segment -> segment.getEvents().forEach(event -> eventsByTimeMs.remove(event.timeMs())));
+        removed.clear();
+    }
+
+    /**
+     * The start of the first gap that may hold events after {@code afterMs}, as a clock; {@link Long#MAX_VALUE} if there is none. A
+     * reader's clock must not pass it.
+     */
+    public long findGapClockMs(long afterMs) {
+        for (SegmentIndex gap : gapsByBase.values()) {
+            int gapIndex = findSegmentIndex(gap.getBasePosition());
+            long startClockMs =
+                    gapIndex == 0 ? Long.MIN_VALUE : segments.get(gapIndex - 1).getEndClockMs();
+            if (gap.getEndClockMs() > Math.max(afterMs, startClockMs)) {
+                return startClockMs;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     void addSealedSegment(SegmentIndex segment) {

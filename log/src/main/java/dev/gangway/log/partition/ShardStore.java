@@ -1,6 +1,7 @@
 package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.runtime.Environment;
@@ -8,6 +9,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,9 @@ public final class ShardStore {
     private @Nullable SegmentIndex lastWrittenSegment;
     private long[][] spareRunArrays = new long[0][];
     private long commitPosition;
+    private long tailPosition;
     private long replicatedEpoch;
+    private boolean invalidSuffix;
     private boolean writingIndex;
 
     ShardStore(Environment environment, ShardFiles files, ShardLog.Listener listener) {
@@ -42,11 +47,33 @@ public final class ShardStore {
         reader = new StoredBatchReader(files, log, index);
     }
 
-    /** Takes ownership of a sealed entry that continues the log. {@link ShardLog#flushEntries} starts its write. */
+    /**
+     * Takes ownership of a sealed entry that continues the log, or that starts a committed segment beyond its end. {@link
+     * ShardLog#flushEntries} starts its write.
+     */
     public void appendEntry(ByteBuf entry) {
+        if (invalidSuffix) {
+            throw new IllegalStateException("cannot append to " + files + " before its invalid suffix is truncated");
+        }
+        if (Entries.getPosition(entry) > log.getEndPosition() && Entries.getType(entry) == EntryType.SEGMENT_START) {
+            skipTo(Entries.getPosition(entry));
+        }
         replayEntry(entry);
         log.appendEntry(entry);
         indexEffects();
+    }
+
+    /** Keeps the segments that have an index file. The rest of the log before {@code position} becomes a gap. */
+    private void skipTo(long position) {
+        commitThrough(position);
+        sealOpenSegment();
+        long gapStart = unwrittenSegments.isEmpty()
+                ? log.getEndPosition()
+                : unwrittenSegments.getFirst().getBasePosition();
+        unwrittenSegments.clear();
+        index.removeSegments(gapStart);
+        log.skipTo(position, gapStart);
+        startTail(position, position);
     }
 
     /** Appends entries that were validated and continue the log. The caller keeps its reference. */
@@ -64,12 +91,35 @@ public final class ShardStore {
         unindexedEffects.add(effect);
     }
 
-    /** Adds a segment from its index file, which proves that it and all earlier entries are committed. */
-    void restoreSealedSegment(SegmentIndex segment) {
-        commitThrough(Long.MAX_VALUE);
-        sealOpenSegment();
+    /**
+     * Adds a segment from its index file, before any entry is replayed.
+     *
+     * @param start null if the segment follows the previous one
+     */
+    void restoreSealedSegment(SegmentIndex segment, @Nullable SegmentStart start) {
+        if (start != null) {
+            index.addGap(start);
+        }
         index.addSealedSegment(segment);
-        commitPosition = segment.getEndPosition();
+        log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
+    }
+
+    /** The next entry starts the segment at {@code position}. */
+    void startTail(long position, long committedPosition) {
+        tailPosition = position;
+        commitPosition = committedPosition;
+    }
+
+    /** Whether gaps may be filled: the index has them once the tail's first entry is committed. */
+    public boolean isTailCommitted() {
+        return commitPosition > tailPosition;
+    }
+
+    /** Adds a segment of a gap, whose entries and index file are durable. */
+    public void fillGap(IndexRebuilder rebuilder) {
+        SegmentIndex segment = rebuilder.getSegment();
+        segment.releaseRuns();
+        index.fillGap(rebuilder.getStart(), segment);
         log.restoreSegment(segment.getBasePosition(), segment.getEndPosition());
     }
 
@@ -127,7 +177,12 @@ public final class ShardStore {
         files.removeStaleBytes(segment.getBasePosition(), segment.getEndPosition());
         files.writeIndex(segment.getBasePosition(), segment.encodeFile(allocator), () -> {
             writingIndex = false;
-            unwrittenSegments.removeFirst();
+            if (!unwrittenSegments.remove(segment)) {
+                return;
+            }
+            if (segment.getEndPosition() > files.getTailPosition()) {
+                files.writeTailPosition(segment.getEndPosition(), () -> {});
+            }
             if (lastWrittenSegment != null) {
                 spareRunArrays = lastWrittenSegment.releaseRuns();
             }
@@ -140,6 +195,41 @@ public final class ShardStore {
     public boolean isIndexWritten(long base) {
         SegmentIndex firstUnwritten = unwrittenSegments.isEmpty() ? openSegment : unwrittenSegments.getFirst();
         return firstUnwritten != null && base < firstUnwritten.getBasePosition();
+    }
+
+    /** The retained entries that this replica lacks, as the end of each range by its start. */
+    public NavigableMap<Long, Long> findGaps() {
+        return log.findGaps(state.getLogStart().dataPosition());
+    }
+
+    /** The bytes of retained entries that this replica lacks. */
+    public long getMissingBytes() {
+        return log.countGapBytes(state.getLogStart().dataPosition());
+    }
+
+    /** The base of the newest segment whose first entry is committed. The log has no gap after it. */
+    public long findTailPosition() {
+        return commitPosition > tailPosition ? log.findSegmentBase(commitPosition - 1) : tailPosition;
+    }
+
+    /** Whether the files hold entries after a damaged one at the log's end. A reload must truncate them before any append. */
+    public boolean hasInvalidSuffix() {
+        return invalidSuffix;
+    }
+
+    void markInvalidSuffix() {
+        invalidSuffix = true;
+    }
+
+    /** Yields whether the index file of a sealed segment is intact. */
+    public void verifyIndex(long base, Consumer<Boolean> callback) {
+        SegmentIndex.readSummary(files, base, segment -> {
+            if (segment == null || segment.getBasePosition() != base) {
+                callback.accept(false);
+            } else {
+                segment.verifyRuns(files, 0, callback);
+            }
+        });
     }
 
     public void close() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and reads the batches that are visible when a call begins. Callbacks may run inside the call. They receive null
- * if a file is damaged, which also requests its repair, or if the store has closed.
+ * if a file is damaged or missing, which also requests its repair, or if the store has closed.
  */
 public final class StoredBatchReader {
     /** Stored in every batch's leader epoch field, which the batch checksum does not cover. */
@@ -55,6 +55,11 @@ public final class StoredBatchReader {
             callback.accept(List.of());
             return;
         }
+        if (segments.get(0).isGap()) {
+            reportGapRead();
+            callback.accept(null);
+            return;
+        }
         ResultCollector<BatchRun> collector = new ResultCollector<>(
                 segments.size(), run -> {}, runs -> callback.accept(runs == null ? null : selectBatches(query, runs)));
         boolean waitsForDisk = !segments.stream().allMatch(SegmentIndex::hasRunsInMemory);
@@ -72,7 +77,15 @@ public final class StoredBatchReader {
         }
     }
 
-    /** The first segment may contribute as little as one batch, so its bytes do not count. */
+    /** Raises the priority of the gaps' repair. */
+    public void reportGapRead() {
+        log.reportGapRead();
+    }
+
+    /**
+     * The first segment may contribute as little as one batch, so its bytes do not count. The list ends before a gap
+     * with batches of the partition, or holds only that gap.
+     */
     private List<SegmentIndex> selectSegments(BatchQuery query) {
         List<SegmentIndex> segments = index.getSegments();
         int slot = query.slot();
@@ -82,7 +95,16 @@ public final class StoredBatchReader {
                 segmentIndex -> query.isReached(segments.get(segmentIndex).getEndBounds()));
         List<SegmentIndex> selected = new ArrayList<>();
         long byteCount = 0;
-        for (SegmentIndex segment : segments.subList(firstIndex, segments.size())) {
+        for (int segmentIndex = firstIndex; segmentIndex < segments.size(); segmentIndex++) {
+            SegmentIndex segment = segments.get(segmentIndex);
+            if (segment.isGap()) {
+                long startOffset = segmentIndex == 0
+                        ? index.getStartOffset(slot)
+                        : segments.get(segmentIndex - 1).getEndBounds().getEndOffset(slot);
+                if (segment.getEndBounds().getEndOffset(slot) > startOffset) {
+                    return selected.isEmpty() ? List.of(segment) : selected;
+                }
+            }
             if (segment.getBatchCount(slot) == 0) {
                 continue;
             }

@@ -1,40 +1,91 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.storage.Entries;
-import dev.gangway.log.storage.TermHistory;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.NavigableMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Copies entries from another replica, one request at a time, and accepts only those of a known log. */
+/** Reads another replica's files, one request at a time. */
 final class EntryFetcher implements PeerConnection.Listener {
+    /** Ends a request to a peer without an address. Any other ends when its connection times out. */
+    private static final long REQUEST_TIMEOUT_MS = 3_000;
+
     private final LocalNode node;
     private final int shardId;
+    private final String peerId;
     private final PeerConnection connection;
     private @Nullable Request request;
+    private boolean answered;
 
-    private record Request(long position, long limit, TermHistory terms, Consumer<ByteBuf> callback) {}
+    /** {@code callback} receives null if the peer has not answered. */
+    private record Request(PeerMessage message, long sentNs, BiConsumer<@Nullable PeerMessage, ByteBuf> callback) {}
 
     EntryFetcher(LocalNode node, int shardId, String peerId) {
         this.node = node;
         this.shardId = shardId;
+        this.peerId = peerId;
         connection = new PeerConnection(node, peerId, this);
     }
 
     /**
-     * Requests entries that start in [position, limit) and have the terms of {@code terms}. The data is empty after a
-     * failure or timeout, and is released after the callback.
+     * Requests entries of one segment that lie in [position, limit) and that {@code filter} accepts. The data is empty
+     * after a failure or timeout, and is released after the callback.
      */
-    void fetchEntries(long position, long limit, TermHistory terms, Consumer<ByteBuf> callback) {
+    void fetchEntries(long position, long limit, Predicate<ByteBuf> filter, Consumer<ByteBuf> callback) {
+        sendRequest(
+                new PeerMessage.ReadEntries(node.getTopology().clusterId(), shardId, position), (response, payload) -> {
+                    ByteBuf intactEntries =
+                            payload.slice(payload.readerIndex(), Entries.measureValidPrefix(payload, position));
+                    callback.accept(Entries.slicePrefix(
+                            intactEntries,
+                            entry ->
+                                    Entries.getPosition(entry) + entry.readableBytes() <= limit && filter.test(entry)));
+                });
+    }
+
+    /** Requests the bases of the segments that may overlap {@code ranges}, which maps each start to its end. */
+    void listSegments(NavigableMap<Long, Long> ranges, Consumer<long[]> callback) {
+        PeerMessage message = new PeerMessage.ListSegments(
+                node.getTopology().clusterId(),
+                shardId,
+                ranges.keySet().stream().mapToLong(Long::longValue).toArray(),
+                ranges.values().stream().mapToLong(Long::longValue).toArray());
+        sendRequest(
+                message,
+                (response, payload) ->
+                        callback.accept(response instanceof PeerMessage.SegmentList list ? list.bases() : new long[0]));
+    }
+
+    private void sendRequest(PeerMessage message, BiConsumer<@Nullable PeerMessage, ByteBuf> callback) {
         connection.maintainConnection();
-        request = new Request(position, limit, terms, callback);
+        connection.maintainConnection(); // The first call may have closed an idle connection.
+        request = new Request(message, node.getNanoTime(), callback);
         onConnect();
     }
 
+    /** Whether the last request was answered, so that an empty result means that the peer has nothing. */
+    boolean hasAnswered() {
+        return answered;
+    }
+
+    String getPeerId() {
+        return peerId;
+    }
+
     void maintainConnection() {
-        if (request != null) {
+        if (request != null
+                && connection.getSilenceMs() > REQUEST_TIMEOUT_MS
+                && node.getElapsedMs(request.sentNs) > REQUEST_TIMEOUT_MS) {
+            Request expired = request;
+            close();
+            request = expired;
+            onDisconnect();
+        } else if (request != null) {
             connection.maintainConnection();
         }
     }
@@ -47,40 +98,30 @@ final class EntryFetcher implements PeerConnection.Listener {
     @Override
     public void onConnect() {
         if (request != null) {
-            connection.sendMessage(
-                    new PeerMessage.ReadEntries(node.getTopology().clusterId(), shardId, request.position));
+            connection.sendMessage(request.message);
         }
     }
 
     @Override
     public void onMessage(PeerMessage message, ByteBuf payload) {
-        if (request == null || !(message instanceof PeerMessage.EntryData)) {
+        if (request == null
+                || !(message instanceof PeerMessage.EntryData || message instanceof PeerMessage.SegmentList)) {
             throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
         }
-        ByteBuf intactEntries =
-                payload.slice(payload.readerIndex(), Entries.measureValidPrefix(payload, request.position));
-        int acceptedBytes = 0;
-        while (intactEntries.isReadable()) {
-            ByteBuf entry = Entries.readEntry(intactEntries);
-            long position = Entries.getPosition(entry);
-            if (position >= request.limit || !request.terms.hasTermAt(position, Entries.getTerm(entry))) {
-                break;
-            }
-            acceptedBytes += entry.readableBytes();
-        }
-        completeFetch(intactEntries.slice(0, acceptedBytes));
+        completeRequest(message, payload);
     }
 
     @Override
     public void onDisconnect() {
-        completeFetch(Unpooled.EMPTY_BUFFER);
+        completeRequest(null, Unpooled.EMPTY_BUFFER);
     }
 
-    private void completeFetch(ByteBuf entries) {
+    private void completeRequest(@Nullable PeerMessage response, ByteBuf payload) {
         Request completed = request;
         request = null;
         if (completed != null) {
-            completed.callback.accept(entries);
+            answered = response != null;
+            completed.callback.accept(response, payload);
         }
     }
 }

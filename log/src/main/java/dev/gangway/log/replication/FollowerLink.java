@@ -43,6 +43,7 @@ final class FollowerLink implements PeerConnection.Listener {
         long joinPosition;
         long sentCommitPosition;
         boolean reading;
+        boolean readFailed;
 
         boolean isWindowFull() {
             long limitBytes = nextPosition < joinPosition ? MAX_UNSYNCED_BACKLOG_BYTES : MAX_UNSYNCED_BYTES;
@@ -105,14 +106,14 @@ final class FollowerLink implements PeerConnection.Listener {
         if (current == null) {
             return;
         }
-        long retainedEnd = current.log().findRetainedEnd(LogSummary.summarizeStore(store));
-        if (retainedEnd < current.log().endPosition()) {
+        LogSummary ownLog = LogSummary.summarizeStore(store);
+        if (current.log().needsTruncation(ownLog)) {
             promise = null;
-            connection.sendMessage(new PeerMessage.Truncate(retainedEnd));
+            connection.sendMessage(new PeerMessage.Truncate(current.log().findRetainedEnd(ownLog)));
             return;
         }
         Progress started = new Progress();
-        started.startPosition = Math.max(retainedEnd, store.getLog().getStartPosition());
+        started.startPosition = ownLog.findResumePosition(current.log().endPosition());
         started.nextPosition = started.startPosition;
         started.joinPosition = current.healthy() ? 0 : leader.appendJoin(current.incarnation());
         stream = started;
@@ -129,13 +130,16 @@ final class FollowerLink implements PeerConnection.Listener {
                 || current.isWindowFull()) {
             return;
         }
-        if (current.nextPosition < log.getStartPosition()) {
+        if (!log.containsPosition(current.nextPosition)
+                || (current.readFailed && current.nextPosition < store.findTailPosition())) {
+            // The next session skips to the tail.
             connection.closeConnection();
             return;
         }
         current.reading = true;
         log.readEntries(current.nextPosition, CHUNK_BYTES, entries -> {
             current.reading = false;
+            current.readFailed = !entries.isReadable();
             if (stream != current || !entries.isReadable()) {
                 entries.release();
                 return;

@@ -49,9 +49,10 @@ final class FollowerSession {
             return;
         }
         ShardLog log = store.getLog();
-        long position = log.isEmpty() ? Entries.peekPosition(entries) : log.getEndPosition();
+        long position = Math.max(Entries.peekPosition(entries), log.getEndPosition());
+        boolean startsSegment = log.isEmpty() || position > log.getEndPosition();
         if (Entries.measureValidPrefix(entries, position) != entries.readableBytes()
-                || (log.isEmpty() && Entries.getType(entries.slice()) != EntryType.SEGMENT_START)) {
+                || (startsSegment && Entries.getType(entries.slice()) != EntryType.SEGMENT_START)) {
             throw new MalformedFrameException("replicated entries are damaged or do not start at position=" + position);
         }
         store.appendAll(entries);

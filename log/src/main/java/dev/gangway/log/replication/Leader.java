@@ -5,12 +5,15 @@ import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.cluster.ReplicaProgress;
+import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Fence a {@link Quorum}.
- *   <li>Adopt the most complete of its logs.
+ *   <li>Adopt the most complete of its logs, unless {@link LossCheck} finds that it may lack committed entries.
  *   <li>Append an entry of the own term. Nothing is committed before it is.
  *   <li>Write each entry locally and to the followers at the same time, and commit what a quorum has synced.
  * </ol>
@@ -56,6 +59,7 @@ public final class Leader {
     private final LagTracker ownLag;
     private Phase phase = Phase.FENCING;
     private @Nullable LogAdoption adoption;
+    private @Nullable RecoveryWait loss;
     private long termStartPosition;
     private long replicaSetVersion;
 
@@ -122,23 +126,32 @@ public final class Leader {
     }
 
     private void checkElection() {
+        loss = null;
         if (phase != Phase.FENCING || !Quorum.canElect(getShard(), collectVoters())) {
             return;
         }
         LogSummary ownLog = LogSummary.summarizeStore(store);
         LogSummary bestLog = ownLog;
         String bestPeerId = null;
+        Map<String, LogSummary> logsByNodeId = new HashMap<>(Map.of(node.getId(), ownLog));
         for (FollowerLink link : links) {
             LogSummary promisedLog = link.getPromisedLog();
+            if (promisedLog != null) {
+                logsByNodeId.put(link.getPeerId(), promisedLog);
+            }
             if (promisedLog != null && LogSummary.BY_COMPLETENESS.compare(promisedLog, bestLog) > 0) {
                 bestLog = promisedLog;
                 bestPeerId = link.getPeerId();
             }
         }
-        if (bestPeerId == null) {
-            startTerm();
-        } else if (ownLog.findRetainedEnd(bestLog) < ownLog.endPosition()) {
+        loss = LossCheck.findLoss(getShard(), replica.getRecordedPosition(), collectVoters(), logsByNodeId, bestLog);
+        if (loss != null) {
+            return;
+        }
+        if (ownLog.needsTruncation(bestLog)) {
             replica.reloadStore(ownLog.findRetainedEnd(bestLog));
+        } else if (bestPeerId == null) {
+            startTerm();
         } else {
             adoptLog(bestPeerId, bestLog);
         }
@@ -339,10 +352,19 @@ public final class Leader {
         return waiters.isEmpty() ? 0 : node.getElapsedMs(waiters.getFirst().sinceNs);
     }
 
+    /** Null unless the election waits for lost entries, or has waited {@code minStalledMs} for replicas. */
+    @Nullable
+    RecoveryWait findRecoveryWait(long minStalledMs) {
+        boolean lacksQuorum = phase == Phase.FENCING && getStalledMs() >= minStalledMs && !Quorum.canElect(getShard(), collectVoters());
+        return lacksQuorum ? new RecoveryWait(RecoveryReport.Wait.REPLICAS, 0, describeWait()) : loss;
+    }
+
     /** What a stalled leader waits for. */
     String describeWait() {
         List<Quorum.Voter> voters = collectVoters();
-        if (phase == Phase.ADOPTING) {
+        if (loss != null) {
+            return loss.description();
+        } else if (phase == Phase.ADOPTING) {
             return "copying the most complete log";
         } else if (Quorum.canElect(getShard(), voters)) {
             return "waiting for a quorum to sync";

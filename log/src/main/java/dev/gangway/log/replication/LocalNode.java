@@ -8,6 +8,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class LocalNode {
     private final String id;
     private final long incarnation;
     private final Environment environment;
+    private final BackgroundRate copyRate = BackgroundRate.createCopyRate();
+    private final BackgroundRate scrubRate = BackgroundRate.createScrubRate();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
 
     public LocalNode(String id, Environment environment) {
@@ -66,6 +69,23 @@ public final class LocalNode {
         return shard.listHolders().stream()
                 .filter(replicaId -> !replicaId.equals(id))
                 .toList();
+    }
+
+    /** The shard's other voters that are neither in {@code answeredIds} nor abandoned. */
+    List<String> findSilentVoters(ShardInfo shard, Set<String> answeredIds) {
+        return shard.replicas().stream()
+                .filter(replicaId -> !replicaId.equals(id)
+                        && !answeredIds.contains(replicaId)
+                        && !shard.abandonedReplicas().contains(replicaId))
+                .toList();
+    }
+
+    BackgroundRate getCopyRate() {
+        return copyRate;
+    }
+
+    BackgroundRate getScrubRate() {
+        return scrubRate;
     }
 
     @Nullable

@@ -35,8 +35,8 @@ final class LogAdoption {
             return;
         }
         fetching = true;
-        long position = log.isEmpty() ? source.startPosition() : log.getEndPosition();
-        fetcher.fetchEntries(position, source.endPosition(), source.terms(), entries -> {
+        long position = source.findResumePosition(log.getEndPosition());
+        fetcher.fetchEntries(position, source.endPosition(), source.terms()::containsEntry, entries -> {
             fetching = false;
             if (entries.isReadable()) {
                 store.appendAll(entries);

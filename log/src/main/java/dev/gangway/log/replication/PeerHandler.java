@@ -5,6 +5,9 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one inbound connection of another log node. */
@@ -43,6 +46,8 @@ public final class PeerHandler implements Connection.Listener {
             }
         } else if (message instanceof PeerMessage.ReadEntries request) {
             readEntries(request);
+        } else if (message instanceof PeerMessage.ListSegments request) {
+            listSegments(request);
         } else {
             throw new MalformedFrameException("unexpected " + message.getClass().getSimpleName());
         }
@@ -50,16 +55,51 @@ public final class PeerHandler implements Connection.Listener {
 
     private void readEntries(PeerMessage.ReadEntries request) {
         Replica replica = findReplica(request.clusterId(), request.shardId());
-        ShardStore store = replica == null ? null : replica.getStore();
-        if (store == null) {
-            sendMessage(new PeerMessage.EntryData(), Unpooled.EMPTY_BUFFER);
-        } else {
-            store.getLog()
-                    .readEntries(
-                            request.position(),
-                            FollowerLink.CHUNK_BYTES,
-                            entries -> sendMessage(new PeerMessage.EntryData(), entries));
+        if (replica == null) {
+            connection.close();
+            return;
         }
+        ShardStore store = replica.getStore();
+        long position = request.position();
+        Consumer<ByteBuf> sendEntries = entries -> sendMessage(new PeerMessage.EntryData(), entries);
+        if (store != null && store.getLog().isCached(position)) {
+            store.getLog().readEntries(position, FollowerLink.CHUNK_BYTES, sendEntries);
+            return;
+        }
+        Runnable reportDamage = () -> {
+            if (store != null && store.getLog().containsPosition(position)) {
+                store.getLog().reportDamage(position);
+            }
+        };
+        replica.getFiles()
+                .readStoredEntries(
+                        position,
+                        FollowerLink.CHUNK_BYTES,
+                        entries -> {
+                            if (!entries.isReadable()) {
+                                reportDamage.run();
+                            }
+                            sendEntries.accept(entries);
+                        },
+                        error -> {
+                            reportDamage.run();
+                            connection.close();
+                        });
+    }
+
+    private void listSegments(PeerMessage.ListSegments request) {
+        Replica replica = findReplica(request.clusterId(), request.shardId());
+        if (replica == null || request.startPositions().length != request.endPositions().length) {
+            connection.close();
+            return;
+        }
+        long[] bases = IntStream.range(0, request.startPositions().length)
+                .mapToObj(index ->
+                        replica.getFiles().listSegments(request.startPositions()[index], request.endPositions()[index]))
+                .flatMap(Set::stream)
+                .mapToLong(Long::longValue)
+                .toArray();
+        sendMessage(new PeerMessage.SegmentList(bases), Unpooled.EMPTY_BUFFER);
     }
 
     private @Nullable Replica findReplica(String clusterId, int shardId) {

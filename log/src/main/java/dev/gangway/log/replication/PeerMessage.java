@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Messages between log nodes. The first message of a connection gives it one of three purposes: a leader's session with
- * one follower of one shard ({@link Fence}), copying entries ({@link ReadEntries}), or monitoring ({@link Ping}).
+ * one follower of one shard ({@link Fence}), copying entries ({@link ReadEntries}, {@link ListSegments}), or monitoring ({@link Ping}).
  */
 public sealed interface PeerMessage {
     /** Above every version of the workers' protocol, which shares the port. */
@@ -24,7 +24,9 @@ public sealed interface PeerMessage {
                     ReadEntries.class,
                     EntryData.class,
                     Ping.class,
-                    Pong.class));
+                    Pong.class,
+                    ListSegments.class,
+                    SegmentList.class));
 
     /** Opens a session. A replica that is not loaded, or has promised a higher term, closes the connection. */
     record Fence(String clusterId, int shardId, long term) implements PeerMessage {}
@@ -47,10 +49,17 @@ public sealed interface PeerMessage {
 
     record Ack(long syncedPosition) implements PeerMessage {}
 
+    /** Reads the files, also those of a replica that is not loaded. A node that cannot tell closes the connection. */
     record ReadEntries(String clusterId, int shardId, long position) implements PeerMessage {}
 
-    /** The payload holds entries from the requested position, or nothing if the replica cannot read them. */
+    /** The payload holds entries from the requested position, or nothing if they are damaged or missing. */
     record EntryData() implements PeerMessage {}
+
+    /** Asks for the segments that may overlap the given ranges of positions. */
+    record ListSegments(String clusterId, int shardId, long[] startPositions, long[] endPositions)
+            implements PeerMessage {}
+
+    record SegmentList(long[] bases) implements PeerMessage {}
 
     record Ping(long sentNs) implements PeerMessage {}
 

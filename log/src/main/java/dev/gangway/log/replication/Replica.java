@@ -5,6 +5,7 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -32,18 +33,21 @@ public final class Replica implements ShardLog.Listener {
 
     private final LocalNode node;
     private final ShardFiles files;
-    private final RepairScheduler repairs;
+    private final TailRepair tailRepair;
     private final Runnable changeListener;
     private ShardInfo shard;
+    private RecordedPosition recordedPosition;
     private long segmentBytes;
     private boolean healthy;
     private long promisedTerm;
     private @Nullable ShardLoader loader;
     private @Nullable ShardStore store;
+    private @Nullable RepairScheduler repairs;
     private @Nullable Leader leader;
     private @Nullable FollowerSession session;
     private @Nullable String diskError;
     private long unloadedNs;
+private long unloadedMissingBytes;
 
     /**
      * Creates a replica that does nothing until {@link #start}.
@@ -61,7 +65,8 @@ public final class Replica implements ShardLog.Listener {
         this.node = node;
         this.shard = shard;
         this.files = files;
-        repairs = new RepairScheduler(node, files);
+        tailRepair = new TailRepair(node, this::getShard);
+        recordedPosition = new RecordedPosition(shard.id(), LogPosition.NONE, 0);
         this.segmentBytes = segmentBytes;
         this.healthy = healthy;
         this.changeListener = changeListener;
@@ -71,6 +76,19 @@ public final class Replica implements ShardLog.Listener {
     public void start() {
         files.setErrorHandler(this::handleDiskError);
         reloadStore(Long.MAX_VALUE);
+    }
+
+    /** Precedes the assignment that it arrived with. */
+    public void setRecordedPosition(RecordedPosition position) {
+        recordedPosition = position;
+    }
+
+    RecordedPosition getRecordedPosition() {
+        return recordedPosition;
+    }
+
+    static long toLeaderEpoch(long term) {
+        return term >>> ELECTION_COUNT_BITS;
     }
 
     public void applyAssignment(ShardInfo newShard) {
@@ -93,20 +111,31 @@ public final class Replica implements ShardLog.Listener {
         } else {
             leader.handleTick();
         }
-        if (store != null) {
-            repairs.handleTick(shard, store);
-            store.maintainFiles(repairs.getRetainedPosition());
-            dropDamagedTail(store);
+        tailRepair.handleTick();
+        if (store != null && repairs != null) {
+            maintainStore(store, repairs);
         }
     }
 
-    /** A damaged entry that no peer has may never have been committed, and would then block every later commit. */
-    private void dropDamagedTail(ShardStore loadedStore) {
-        long position = repairs.getDamagedPosition();
-        if (position >= loadedStore.getCommitPosition() && shard.replicas().size() > 1) {
-            LOGGER.warn("Truncating shardId={} at the damaged entry at position={}", shard.id(), position);
-            markRecovering();
-            reloadStore(position);
+    private void maintainStore(ShardStore loadedStore, RepairScheduler scheduler) {
+        scheduler.handleTick();
+        loadedStore.maintainFiles(scheduler.getRetainedPosition());
+        for (SegmentRepair.Failure failure : scheduler.listFailures()) {
+            if (failure.position() >= loadedStore.getCommitPosition()
+                    && shard.replicas().size() > 1) {
+                // The entry may never have been committed, and would then block every later commit.
+                LOGGER.warn(
+                        "Reloading shardId={}: the entry at position={} is damaged", shard.id(), failure.position());
+                markRecovering();
+                reloadStore(Long.MAX_VALUE);
+                return;
+            } else if (failure.silentVoters().isEmpty()
+                    && leader != null
+                    && leader.isElected()
+                    && recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
+                LossAcceptance.trimLostEntries(leader, failure);
+                return;
+            }
         }
     }
 
@@ -166,10 +195,11 @@ public final class Replica implements ShardLog.Listener {
         long acknowledgedPosition =
                 store == null ? 0 : Math.min(limit, store.getLog().getSyncedPosition());
         unloadStore();
-        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, loadedStore -> {
+        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, tailRepair, loadedStore -> {
             loader = null;
             diskError = null;
             store = loadedStore;
+            repairs = new RepairScheduler(node, this::getShard, files, loadedStore);
             if (loadedStore.getLog().getEndPosition() < acknowledgedPosition) {
                 markRecovering();
             }
@@ -191,7 +221,11 @@ public final class Replica implements ShardLog.Listener {
             loader.cancelLoad();
             loader = null;
         }
-        repairs.cancelRepair();
+        tailRepair.close();
+        if (repairs != null) { unloadedMissingBytes = repairs.getMissingBytes();
+repairs.close();
+            repairs = null;
+        }
         if (store != null) {
             store.close();
             store = null;
@@ -241,8 +275,15 @@ public final class Replica implements ShardLog.Listener {
 
     @Override
     public void onDamagedSegment(long base) {
-        if (store != null) {
-            repairs.requestRepair(shard, store, base);
+        if (repairs != null) {
+            repairs.requestRepair(base);
+        }
+    }
+
+    @Override
+    public void onGapRead() {
+        if (repairs != null) {
+            repairs.handleGapRead();
         }
     }
 
@@ -278,6 +319,7 @@ public final class Replica implements ShardLog.Listener {
                 ? node.getElapsedMs(unloadedNs)
                 : TimeUnit.NANOSECONDS.toMillis(store.getLog().getWriteDurationNs());
         ShardStore servedStore = findServedStore();
+        RecoveryWait wait = findRecoveryWait();
         return new ShardReport(
                 shard.id(),
                 promisedTerm >>> ELECTION_COUNT_BITS,
@@ -286,16 +328,25 @@ public final class Replica implements ShardLog.Listener {
                 servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
                 servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
                 getSizeBytes(),
-                createProgress(),
-                new RecoveryReport(findCommittedPosition(), RecoveryReport.Wait.NONE, 0),
-                describeProblem(diskStalledMs));
+createProgress(),
+                new RecoveryReport(
+                        findCommittedPosition(),
+                        wait == null ? RecoveryReport.Wait.NONE : wait.kind(),
+                        wait == null ? 0 : wait.lostBytes()),
+                diskError == null && wait != null ? wait.description() : describeProblem(diskStalledMs));
+    }
+
+    private @Nullable RecoveryWait findRecoveryWait() {
+        RecoveryWait electionWait =
+                leader == null ? null : leader.findRecoveryWait(REPORTED_STALL_MS); if (electionWait != null) {
+            return electionWait;
+        }
+        return repairs == null ? tailRepair.findWait() : repairs.findWait();
     }
 
     private ReplicaProgress createProgress() {
         return new ReplicaProgress(
-                store == null ? 0 : store.getLog().getSyncedPosition(),
-                0,
-                leader == null ? List.of() : leader.listInSyncReplicas(),
+                store == null ? 0 : store.getLog().getSyncedPosition(), getMissingBytes(), leader == null ? List.of() : leader.listInSyncReplicas(),
                 leader == null ? ReplicaProgress.NO_VERSION : leader.getCommittedReplicaSetVersion());
     }
 
@@ -321,7 +372,10 @@ public final class Replica implements ShardLog.Listener {
             long missingBytes = commitPosition - store.getLog().getSyncedPosition();
             return missingBytes > 0 ? "copying " + missingBytes + " bytes from the leader" : "waiting for a quorum";
         }
-        return store.getState().getJob().isDataLost() ? "committed epochs are lost" : repairs.getFailure();
+        if (store.getState().getJob().isDataLost()) {
+            return "committed epochs are lost";
+        }
+        return getMissingBytes() > 0 ? "copying " + getMissingBytes() + " bytes of sealed segments" : null;
     }
 
     /** Takes effect at the next segment. */
@@ -335,6 +389,15 @@ public final class Replica implements ShardLog.Listener {
 
     public long getSizeBytes() {
         return store == null ? files.getSizeBytes() : store.getLog().getSizeBytes();
+    }
+
+    /** The bytes of retained, committed entries that the replica lacks. It votes and acknowledges without them. */
+    public long getMissingBytes() {
+        return repairs == null ? unloadedMissingBytes : repairs.getMissingBytes();
+    }
+
+    ShardFiles getFiles() {
+        return files;
     }
 
     public ShardInfo getShard() {

@@ -2,8 +2,9 @@ package dev.gangway.log.replication;
 
 import dev.gangway.log.partition.IndexRebuilder;
 import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
-import dev.gangway.protocol.cluster.ShardInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -13,121 +14,169 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one segment, replaces each damaged range with another replica's copy, and rewrites the index file. Segments are
- * identical on all replicas, so the repair changes no position and the replica keeps serving meanwhile.
+ * Completes one segment, entry by entry, from the union of the local file and the peers' files, and writes its index file.
+ * Segments are identical on all replicas, so the repair changes no position and the replica keeps serving meanwhile.
+ *
+ * <p>In a segment of the log, only damaged ranges are written. A segment of a gap is written whole, because nothing proves that its
+ * readable entries are durable.
  */
 final class SegmentRepair {
-    static final long NO_DAMAGE = -1;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);
     private static final int READ_BYTES = 1 << 20;
 
+    /** Larger writebacks would delay the syncs of live entries. */
+    private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
     private final LocalNode node;
-    private final int shardId;
-    private final List<String> peerIds;
     private final ShardFiles files;
     private final ShardStore store;
+    private final PeerReader peers;
+    private final Listener listener;
     private final long base;
-    private final long end;
-    private final boolean hasIndex;
+    private final boolean inGap;
+    private final boolean needsIndex;
     private final IndexRebuilder rebuilder = new IndexRebuilder();
-    private @Nullable EntryFetcher fetcher;
-    private @Nullable String failure;
-    private long damagedPosition = NO_DAMAGE;
-    private boolean finished;
+    private long end;
+    private long syncedPosition;
+    private boolean closed;
 
-    SegmentRepair(LocalNode node, ShardInfo shard, ShardFiles files, ShardStore store, long base) {
+    interface Listener {
+        /** Runs {@code next} once the repair may continue. */
+        void onProgress(int byteCount, Runnable next);
+
+        /** {@code failure} is null after a success. */
+        void onFinished(@Nullable Failure failure);
+    }
+
+    /**
+     * No peer supplied the entry at {@code position}.
+     *
+     * @param end the segment ends here at the latest
+     * @param silentVoters the replicas that may have it. If there are none, it is lost
+     */
+    record Failure(long position, long end, List<String> silentVoters) {}
+
+    /** The segment ends at {@code limit}, or earlier if another one starts there. */
+    SegmentRepair(
+            LocalNode node,
+            ShardFiles files,
+            ShardStore store,
+            PeerReader peers,
+            long base,
+            long limit,
+            Listener listener) {
         this.node = node;
-        shardId = shard.id();
-        peerIds = node.findPeerIds(shard);
         this.files = files;
         this.store = store;
+        this.peers = peers;
         this.base = base;
-        end = Math.min(store.getLog().findSegmentEnd(base), store.getLog().getSyncedPosition());
-        hasIndex = store.isIndexWritten(base);
+        this.listener = listener;
+        end = limit;
+        syncedPosition = base;
+        inGap = !store.getLog().containsPosition(base);
+        needsIndex = inGap || store.isIndexWritten(base);
     }
 
     void start() {
-        readLocalEntries(base);
+        if (inGap) {
+            files.beginRepair(base, () -> readLocalEntries(base));
+        } else {
+            readLocalEntries(base);
+        }
     }
 
     private void readLocalEntries(long position) {
-        if (position == end) {
-            if (hasIndex) {
-                files.writeIndex(base, rebuilder.encodeFile(node.getAllocator()), this::close);
-            } else {
-                close();
-            }
+        if (closed) {
+            return;
+        } else if (position == end) {
+            completeSegment();
             return;
         }
-        Consumer<ByteBuf> onData = entries -> {
-            if (!finished && entries.isReadable()) {
-                long nextPosition = position + entries.readableBytes();
-                rebuilder.addEntries(entries);
-                readLocalEntries(nextPosition);
-            } else if (!finished) {
-                fetchEntries(position, 0);
+        Consumer<ByteBuf> onData = data -> {
+            ByteBuf entries = Entries.slicePrefix(data, this::isOwnEntry);
+            if (!closed && entries.isReadable()) {
+                addEntries(position, entries, inGap);
+            } else if (!closed) {
+                fetchEntries(position);
             }
-            entries.release();
+            data.release();
         };
         files.readEntries(base, position, end, READ_BYTES, onData, error -> onData.accept(Unpooled.EMPTY_BUFFER));
     }
 
-    private void fetchEntries(long position, int peerIndex) {
-        closeFetcher();
-        if (peerIndex == peerIds.size()) {
-            failure = "no reachable replica has an intact entry at position=" + position;
-            damagedPosition = position;
-            LOGGER.error("Cannot repair shardId={}: {}", shardId, failure);
-            close();
-            return;
-        }
-        fetcher = new EntryFetcher(node, shardId, peerIds.get(peerIndex));
-        fetcher.fetchEntries(position, end, store.getState().getTerms(), entries -> {
+    private boolean isOwnEntry(ByteBuf entry) {
+        return store.getState().getTerms().containsEntry(entry)
+                && (Entries.getPosition(entry) > base || Entries.getType(entry) == EntryType.SEGMENT_START);
+    }
+
+    private void fetchEntries(long position) {
+        peers.fetchEntries(position, end, this::isOwnEntry, entries -> {
             if (!entries.isReadable()) {
-                fetchEntries(position, peerIndex + 1);
-                return;
+                finishRepair(new Failure(position, end, peers.findSilentVoters()));
+            } else if (position > base && Entries.getType(entries.slice()) == EntryType.SEGMENT_START) {
+                end = position;
+                completeSegment();
+            } else {
+                if (!inGap) {
+                    LOGGER.warn("Repairing {} at position={} from a peer", files, position);
+                }
+                addEntries(position, entries, true);
             }
-            long nextPosition = position + entries.readableBytes();
-            LOGGER.warn("Repairing position={} of shardId={} from {}", position, shardId, peerIds.get(peerIndex));
-            files.writeDurably(base, position, entries.retainedSlice(), () -> readLocalEntries(nextPosition));
-            rebuilder.addEntries(entries);
         });
     }
 
-    void handleTick() {
-        if (fetcher != null) {
-            fetcher.maintainConnection();
+    private void addEntries(long position, ByteBuf entries, boolean needsWrite) {
+        int byteCount = entries.readableBytes();
+        long nextPosition = position + byteCount;
+        rebuilder.addEntries(entries.slice());
+        Runnable next = () -> listener.onProgress(byteCount, () -> readLocalEntries(nextPosition));
+        if (!needsWrite) {
+            next.run();
+        } else if (!inGap) {
+            files.writeRepair(base, position, entries.retainedSlice(), next);
+        } else if (nextPosition == end || nextPosition - syncedPosition >= MAX_UNSYNCED_BYTES) {
+            syncedPosition = nextPosition;
+            files.writeDurably(base, position, entries.retainedSlice(), next);
+        } else {
+            files.writeEntries(base, position, entries.retainedSlice(), next);
         }
     }
 
+    private void completeSegment() {
+        if (!needsIndex) {
+            finishRepair(null);
+        } else if (!inGap) {
+            files.writeIndex(base, rebuilder.encodeFile(node.getAllocator()), () -> finishRepair(null));
+        } else if (syncedPosition < end) {
+            syncedPosition = end;
+            files.syncSegment(base, this::completeSegment);
+        } else {
+            files.removeStaleBytes(base, end);
+            files.writeIndex(
+                    base, rebuilder.encodeFile(node.getAllocator()), () -> files.finishRepair(base, this::fillGap));
+        }
+    }
+
+    private void fillGap() {
+        if (!closed) {
+            store.fillGap(rebuilder);
+            finishRepair(null);
+        }
+    }
+
+    private void finishRepair(@Nullable Failure failure) {
+        if (!closed) {
+            closed = true;
+            listener.onFinished(failure);
+        }
+    }
+
+    /** The caller also closes the peer reader. */
     void close() {
-        finished = true;
-        closeFetcher();
-    }
-
-    private void closeFetcher() {
-        if (fetcher != null) {
-            fetcher.close();
-            fetcher = null;
-        }
-    }
-
-    boolean isFinished() {
-        return finished;
-    }
-
-    /** The position of the entry that no peer supplied, or {@link #NO_DAMAGE}. */
-    long getDamagedPosition() {
-        return damagedPosition;
+        closed = true;
     }
 
     long getBase() {
         return base;
-    }
-
-    @Nullable
-    String getFailure() {
-        return failure;
     }
 }

@@ -98,7 +98,13 @@ final class InputRequests {
         ShardIndex index = store.getIndex();
         int slot = store.getState().getPartitions().findSlot(topicId, position.partition());
         long endOffset = index.getEndOffset(slot);
-        long maxClockMs = index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION);
+        long gapClockMs = index.findGapClockMs(position.clockMs());
+        if (gapClockMs <= position.clockMs()) {
+            store.getReader().reportGapRead();
+            callback.accept(null);
+            return;
+        }
+        long maxClockMs = Math.min(gapClockMs, index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION));
         List<LogEvent> events = index.findEvents(position.clockMs(), maxClockMs);
         BatchQuery query = new BatchQuery(
                 slot, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));

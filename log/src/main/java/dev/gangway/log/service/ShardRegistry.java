@@ -12,6 +12,7 @@ import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.JobCommit;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -90,11 +91,18 @@ final class ShardRegistry implements PeerHandler.Node {
                         .add(topic);
             }
         }
+        Map<Integer, RecordedPosition> positionsByShardId = new HashMap<>();
+        assignment.positions().forEach(position -> positionsByShardId.put(position.shardId(), position));
         Set<Integer> assignedIds = new HashSet<>();
         for (ShardInfo info : topology.shards()) {
             if (info.hasCopy(node.getId()) && !deletingShardIds.contains(info.id())) {
                 assignedIds.add(info.id());
-                assignShard(info, topicsByShardId.getOrDefault(info.id(), List.of()), assignment.pins());
+                assignShard(
+                        info,
+                        topicsByShardId.getOrDefault(info.id(), List.of()),
+                        assignment.pins(),
+                        positionsByShardId.getOrDefault(
+                                info.id(), new RecordedPosition(info.id(), LogPosition.NONE, 0)));
             }
         }
         for (int shardId : List.copyOf(filesByShardId.keySet())) {
@@ -111,9 +119,11 @@ final class ShardRegistry implements PeerHandler.Node {
         divideCache();
     }
 
-    private void assignShard(ShardInfo info, List<TopicInfo> topics, List<RetentionPin> pins) {
+    private void assignShard(
+            ShardInfo info, List<TopicInfo> topics, List<RetentionPin> pins, RecordedPosition position) {
         Shard existing = shards.get(info.id());
         if (existing != null) {
+            existing.getReplica().setRecordedPosition(position);
             existing.applyAssignment(info, topics, pins);
             return;
         }
@@ -122,6 +132,7 @@ final class ShardRegistry implements PeerHandler.Node {
         ShardFiles files = filesByShardId.computeIfAbsent(info.id(), id -> new ShardFiles(disk, id));
         Shard shard = new Shard(services, info, files, config.segmentBytes(), healthy, changeListener);
         shards.put(info.id(), shard);
+        shard.getReplica().setRecordedPosition(position);
         shard.applyAssignment(info, topics, pins);
         shard.getReplica().start();
     }

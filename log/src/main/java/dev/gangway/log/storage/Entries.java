@@ -3,6 +3,7 @@ package dev.gangway.log.storage;
 import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Predicate;
 
 /**
  * The stored and replicated form of a log entry. An entry's buffer starts at index 0.
@@ -61,6 +62,37 @@ public final class Entries {
     /** The position that the first entry of {@code data} declares, or -1 if the header is incomplete. */
     public static long peekPosition(ByteBuf data) {
         return data.readableBytes() < HEADER_BYTES ? -1 : data.getLong(data.readerIndex() + POSITION_OFFSET);
+    }
+
+    /**
+     * The position that the bytes at {@code index} declare if they look like an entry's header, or else -1. It computes
+     * no checksum. The header must be complete.
+     */
+    static long peekPlausiblePosition(ByteBuf data, int index) {
+        if (!Envelope.isSupported(data.getByte(index + Envelope.VERSION_OFFSET))) {
+            return -1;
+        }
+        int size = data.getInt(index);
+        return size >= HEADER_BYTES && size <= MAX_BYTES && data.getUnsignedByte(index + TYPE_OFFSET) < TYPES.length
+                ? data.getLong(index + POSITION_OFFSET)
+                : -1;
+    }
+
+    /**
+     * The leading entries of {@code entries}, which were validated, that {@code filter} accepts and that are in one
+     * segment, as a slice that is not retained.
+     */
+    public static ByteBuf slicePrefix(ByteBuf entries, Predicate<ByteBuf> filter) {
+        ByteBuf remaining = entries.slice();
+        int acceptedBytes = 0;
+        while (remaining.isReadable()) {
+            ByteBuf entry = readEntry(remaining);
+            if ((acceptedBytes > 0 && getType(entry) == EntryType.SEGMENT_START) || !filter.test(entry)) {
+                break;
+            }
+            acceptedBytes += entry.readableBytes();
+        }
+        return entries.slice(entries.readerIndex(), acceptedBytes);
     }
 
     /** Counts the leading bytes of {@code data} that are intact, consecutive entries from {@code position} on. */

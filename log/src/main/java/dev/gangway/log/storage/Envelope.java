@@ -13,7 +13,7 @@ public final class Envelope {
     private static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int CRC_OFFSET = 4;
-    private static final int VERSION_OFFSET = 8;
+    static final int VERSION_OFFSET = 8;
 
     private Envelope() {}
 

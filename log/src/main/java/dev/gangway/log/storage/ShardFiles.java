@@ -4,11 +4,16 @@ import dev.gangway.runtime.Disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of one replica: {@code shards/ID/BASE/log} and {@code shards/ID/BASE/index} for the segment that starts at
  * position BASE. The disk orders mutations per directory, so with a directory for each segment, neither an index write
- * nor a deletion delays an append.
+ * nor a deletion delays an append. {@code shards/ID/tail} holds the {@linkplain #getTailPosition tail position}.
  *
  * <p>The callback of a mutation runs only on success, and only if {@link #drainMutations} was not called in between.
  */
 public final class ShardFiles {
     private static final String ROOT = "shards";
     private static final String LOG_FILE = "log";
+    private static final String REPAIR_FILE = "repair";
+    private static final String TAIL_FILE = "tail";
+    private static final int TAIL_FILE_BYTES = Envelope.HEADER_BYTES + Long.BYTES;
     private static final int PAGE_BYTES = 4096;
     private static final ByteBuf PADDING =
             Unpooled.unreleasableBuffer(Unpooled.directBuffer(2 * PAGE_BYTES).writeZero(2 * PAGE_BYTES));
@@ -35,10 +43,12 @@ public final class ShardFiles {
      * continues with stale bytes after its entries. */
     private final NavigableMap<Long, Long> sizeByBase = new TreeMap<>();
 
+    private final Set<Long> unfinishedRepairBases = new HashSet<>();
     private Consumer<IOException> errorHandler = error -> {};
     private @Nullable Runnable drainCallback;
     private int pendingMutationCount;
     private long generation;
+    private long tailPosition;
 
     public ShardFiles(Disk disk, int shardId) {
         this.disk = disk;
@@ -63,12 +73,42 @@ public final class ShardFiles {
     private void scanSegments() throws IOException {
         for (String name : disk.listDirectory(directory)) {
             spareFiles.scanName(name);
-            if (name.matches("0[0-9]{19}")) {
+            if (name.equals(TAIL_FILE)) {
+                readTailPosition();
+            } else if (name.matches("0[0-9]{19}")) {
                 long base = Long.parseLong(name);
-                boolean hasLog = disk.listDirectory(getSegmentDirectory(base)).contains(LOG_FILE);
-                sizeByBase.put(base, hasLog ? disk.getFileSize(getLogPath(base)) : 0);
+                List<String> names = disk.listDirectory(getSegmentDirectory(base));
+                sizeByBase.put(base, names.contains(LOG_FILE) ? disk.getFileSize(getLogPath(base)) : 0);
+                if (names.contains(REPAIR_FILE)) {
+                    unfinishedRepairBases.add(base);
+                }
             }
         }
+    }
+
+    private void readTailPosition() throws IOException {
+        ByteBuf data = disk.readBlocking(directory + "/" + TAIL_FILE, 0, TAIL_FILE_BYTES);
+        if (data.readableBytes() == TAIL_FILE_BYTES && Envelope.isIntact(data, 0)) {
+            tailPosition = data.getLong(Envelope.HEADER_BYTES);
+        }
+        data.release();
+    }
+
+    /**
+     * The base of a segment before which every entry is committed, so that the replica may lack them; 0 if the file
+     * is missing or damaged.
+     */
+    public long getTailPosition() {
+        return tailPosition;
+    }
+
+    public void writeTailPosition(long position, Runnable callback) {
+        ByteBuf data = Unpooled.buffer(TAIL_FILE_BYTES)
+                .writeZero(Envelope.HEADER_BYTES)
+                .writeLong(position);
+        Envelope.sealBuffer(data);
+        tailPosition = position;
+        disk.replaceFile(directory + "/" + TAIL_FILE, data, trackMutation(callback));
     }
 
     public void setErrorHandler(Consumer<IOException> errorHandler) {
@@ -82,6 +122,16 @@ public final class ShardFiles {
     /** A live view of the segments' base positions and sizes. */
     public NavigableMap<Long, Long> getSegmentSizes() {
         return Collections.unmodifiableNavigableMap(sizeByBase);
+    }
+
+    /** The bases of the segments that may overlap the positions from {@code start} up to {@code end}. */
+    public Set<Long> listSegments(long start, long end) {
+        Long firstBase = sizeByBase.floorKey(start);
+        return end <= start
+                ? Set.of()
+                : getSegmentSizes()
+                        .subMap(firstBase == null ? start : firstBase, end)
+                        .keySet();
     }
 
     public long getSizeBytes() {
@@ -137,12 +187,59 @@ public final class ShardFiles {
 
     /** Writes and syncs {@code data}, of which it takes ownership, at {@code position} of the shard's log. */
     public void writeDurably(long base, long position, ByteBuf data, Runnable callback) {
-        long size = position - base + data.readableBytes();
+        Disk.Callback tracked = trackWrite(base, position + data.readableBytes(), callback);
+        disk.writeDurably(getLogPath(base), position - base, data, tracked);
+    }
+
+    /** Like {@link #writeDurably}, but the data is durable only after {@link #syncSegment}. */
+    public void writeEntries(long base, long position, ByteBuf data, Runnable callback) {
+        Disk.Callback tracked = trackWrite(base, position + data.readableBytes(), callback);
+        disk.writeFile(getLogPath(base), position - base, data, tracked);
+    }
+
+    private Disk.Callback trackWrite(long base, long endPosition, Runnable callback) {
         sizeByBase.putIfAbsent(base, 0L);
-        disk.writeDurably(getLogPath(base), position - base, data, trackMutation(() -> {
-            sizeByBase.computeIfPresent(base, (key, oldSize) -> Math.max(oldSize, size));
+        return trackMutation(() -> {
+            sizeByBase.computeIfPresent(base, (key, oldSize) -> Math.max(oldSize, endPosition - base));
+            callback.run();
+        });
+    }
+
+    /**
+     * Like {@link #writeDurably}, for entries before the end of the log. If it fails or the process ends, the segment
+     * {@linkplain #hasUnfinishedRepair has an unfinished repair}.
+     */
+    public void writeRepair(long base, long position, ByteBuf data, Runnable callback) {
+        if (unfinishedRepairBases.contains(base)) {
+            writeDurably(base, position, data, callback);
+        } else {
+            beginRepair(base, () -> {});
+            writeDurably(base, position, data, () -> finishRepair(base, callback));
+        }
+    }
+
+    /** Precedes writes to a segment that a crash or a failed sync must not leave looking complete. */
+    public void beginRepair(long base, Runnable callback) {
+        sizeByBase.putIfAbsent(base, 0L);
+        unfinishedRepairBases.add(base);
+        disk.replaceFile(getRepairPath(base), Unpooled.EMPTY_BUFFER, trackMutation(callback));
+    }
+
+    /** The caller has synced every write since {@link #beginRepair}, or has written the whole segment again. */
+    public void finishRepair(long base, Runnable callback) {
+        if (!unfinishedRepairBases.contains(base)) {
+            callback.run();
+            return;
+        }
+        disk.deletePath(getRepairPath(base), trackMutation(() -> {
+            unfinishedRepairBases.remove(base);
             callback.run();
         }));
+    }
+
+    /** If so, a sync may have failed, after which the page cache holds entries that the disk lacks. */
+    public boolean hasUnfinishedRepair(long base) {
+        return unfinishedRepairBases.contains(base);
     }
 
     public void syncSegment(long base, Runnable callback) {
@@ -152,9 +249,17 @@ public final class ShardFiles {
     /** Shortens the segment to at most {@code maxSize}, and deletes its index. */
     public void truncateSegment(long base, long maxSize, Runnable callback) {
         long size = sizeByBase.merge(base, maxSize, Math::min);
-        disk.deletePath(
-                getIndexPath(base),
-                trackMutation(() -> disk.truncateFile(getLogPath(base), size, trackMutation(callback))));
+        disk.deletePath(getIndexPath(base), trackMutation(() -> {
+            Disk.Callback tracked = trackMutation(callback);
+            disk.truncateFile(getLogPath(base), size, error -> {
+                if (error instanceof NoSuchFileException) {
+                    sizeByBase.replace(base, 0L);
+                    tracked.onComplete(null);
+                } else {
+                    tracked.onComplete(error);
+                }
+            });
+        }));
     }
 
     /** Like {@link #deleteSegment}, for a committed and synced segment, whose log file a later one may reuse. */
@@ -171,6 +276,7 @@ public final class ShardFiles {
         sizeByBase.put(base, 0L);
         disk.deletePath(getSegmentDirectory(base), trackMutation(() -> {
             sizeByBase.remove(base);
+            unfinishedRepairBases.remove(base);
             callback.run();
         }));
     }
@@ -181,6 +287,8 @@ public final class ShardFiles {
         spareFiles.deleteFiles();
         disk.deletePath(directory, trackMutation(() -> {
             sizeByBase.clear();
+            unfinishedRepairBases.clear();
+            tailPosition = 0;
             callback.run();
         }));
     }
@@ -220,7 +328,7 @@ public final class ShardFiles {
 
     /**
      * Reads intact entries of one segment from {@code position} up to at most {@code limit}. Only the first entry may
-     * exceed {@code maxBytes}. The data is empty if the first entry is damaged.
+     * exceed {@code maxBytes}. The data is empty if the first entry is damaged or missing. {@code onData} may run inside the call.
      */
     public void readEntries(
             long base,
@@ -229,18 +337,45 @@ public final class ShardFiles {
             int maxBytes,
             Consumer<ByteBuf> onData,
             Consumer<IOException> onError) {
-        int length = (int) Math.min(maxBytes, limit - position);
+
         Consumer<ByteBuf> validate = data -> {
             int validBytes = Entries.measureValidPrefix(data, position);
             int firstSize = Entries.peekPosition(data) == position ? data.getInt(data.readerIndex()) : 0;
-            if (firstSize > length && firstSize <= Math.min(Entries.MAX_BYTES, limit - position)) {
+            if (firstSize > data.readableBytes()
+                    && firstSize != maxBytes
+                    && firstSize <= Math.min(Entries.MAX_BYTES, limit - position)) {
                 data.release();
                 readEntries(base, position, limit, firstSize, onData, onError);
             } else {
-                onData.accept(data.writerIndex(data.readerIndex() + validBytes));
+                onData.accept(data.slice(data.readerIndex(), validBytes));
             }
         };
-        disk.readFile(getLogPath(base), position - base, length, adaptRead(validate, onError));
+        readBytes(base, position, (int) Math.min(maxBytes, limit - position), validate, onError);
+    }
+
+    /** Like {@link #readEntries}, from whichever file covers {@code position}. The entries may be uncommitted. */
+    public void readStoredEntries(
+            long position, int maxBytes, Consumer<ByteBuf> onData, Consumer<IOException> onError) {
+        Map.Entry<Long, Long> segment = sizeByBase.floorEntry(position);
+        readEntries(segment == null ? position : segment.getKey(), position, Long.MAX_VALUE, maxBytes, onData, onError);
+    }
+
+    /** Reads {@code maxBytes}, or fewer at the end of the file. A file that was deleted or shortened is no error. */
+    void readBytes(long base, long position, int maxBytes, Consumer<ByteBuf> onData, Consumer<IOException> onError) {
+        int length = (int) Math.min(maxBytes, base + sizeByBase.getOrDefault(base, 0L) - position);
+        if (length <= 0) {
+            onData.accept(Unpooled.EMPTY_BUFFER);
+            return;
+        }
+        disk.readFile(getLogPath(base), position - base, length, adaptRead(onData, error -> {
+            if (!(error instanceof NoSuchFileException || error instanceof EOFException)) {
+                onError.accept(error);
+            } else if (length > 1 && error instanceof EOFException) {
+                readBytes(base, position, length / 2, onData, onError);
+            } else {
+                onData.accept(Unpooled.EMPTY_BUFFER);
+            }
+        }));
     }
 
     private static Disk.ReadCallback adaptRead(Consumer<ByteBuf> dataCallback, Consumer<IOException> errorCallback) {
@@ -285,6 +420,10 @@ public final class ShardFiles {
 
     private String getLogPath(long base) {
         return getSegmentDirectory(base) + "/" + LOG_FILE;
+    }
+
+    private String getRepairPath(long base) {
+        return getSegmentDirectory(base) + "/" + REPAIR_FILE;
     }
 
     private String getIndexPath(long base) {

@@ -8,8 +8,11 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * next.
  *
  * <p>Invariants: start position <= synced position <= end position. Every entry after the synced position is cached.
- * Every segment begins with a {@link EntryType#SEGMENT_START} entry, and an empty log may begin at any position.
+ * Every segment begins with a {@link EntryType#SEGMENT_START} entry, and the segments of the tail, which ends with the
+ * open one, are consecutive. Before the tail the log may have gaps: committed entries that this replica lacks.
  */
 public final class ShardLog {
-    private static final int MAX_WRITE_BYTES = 8 << 20;
+    /** A write holds only entries that start within this many bytes. */
+    public static final int MAX_WRITE_BYTES = 8 << 20;
 
     private final EventLoop loop;
     private final ByteBufAllocator allocator;
@@ -30,11 +35,18 @@ public final class ShardLog {
     private final Listener listener;
     private final TailCache cache;
     private final NavigableSet<Long> segmentBases = new TreeSet<>();
+    /** The end of each range without a segment by its start. The first one includes what retention has deleted. */
+    private final NavigableMap<Long, Long> gaps = new TreeMap<>();
+
     private long endPosition;
     private long flushedPosition;
     private long syncedPosition;
     private long cacheLimitBytes;
     private long writeStartNs;
+    /** The position that the last {@link #skipTo} must record before the next write, or 0. */
+    private long unrecordedTailPosition;
+
+    private long lastUnreadablePosition = -1;
     private boolean writing;
     private boolean deleting;
     private boolean closed;
@@ -45,6 +57,9 @@ public final class ShardLog {
 
         /** A read of the segment that starts at {@code base} failed or returned damaged data. */
         void onDamagedSegment(long base);
+
+        /** A read needed entries of a gap. */
+        void onGapRead();
     }
 
     public ShardLog(Environment environment, ShardFiles files, Listener listener) {
@@ -55,20 +70,56 @@ public final class ShardLog {
         this.listener = listener;
     }
 
-    /** Adds a segment that is already durable. */
+    /** Adds a segment that is already durable, at the end of the log or in a gap. */
     public void restoreSegment(long base, long end) {
+        if (base < endPosition) {
+            fillGap(base, end);
+            return;
+        }
+        if (base > endPosition) {
+            gaps.put(endPosition, base);
+        }
         segmentBases.add(base);
         endPosition = end;
         flushedPosition = end;
         syncedPosition = end;
     }
 
+    private void fillGap(long base, long end) {
+        Map.Entry<Long, Long> gap = Objects.requireNonNull(gaps.floorEntry(base));
+        if (end > gap.getValue()) {
+            throw new IllegalStateException(
+                    "the segment from base=" + base + " to end=" + end + " is not within gap=" + gap);
+        }
+        gaps.remove(gap.getKey());
+        if (gap.getKey() < base) {
+            gaps.put(gap.getKey(), base);
+        }
+        if (end < gap.getValue()) {
+            gaps.put(end, gap.getValue());
+        }
+        segmentBases.add(base);
+    }
+
+    /**
+     * Lets the next entry start a segment at {@code position}, beyond the end. The range from {@code gapStart}, which is
+     * a segment's base or the end, becomes a gap. Its files stay, for the repair to reuse.
+     */
+    public void skipTo(long position, long gapStart) {
+        cache.evictEntries(Long.MAX_VALUE, 0);
+        segmentBases.tailSet(gapStart, true).clear();
+        Map.Entry<Long, Long> lastGap = gaps.lastEntry();
+        gaps.put(lastGap != null && lastGap.getValue() >= gapStart ? lastGap.getKey() : gapStart, position);
+        endPosition = position;
+        flushedPosition = position;
+        syncedPosition = position;
+        unrecordedTailPosition = position;
+    }
+
     /** Takes ownership of a sealed entry that continues the log. */
     public void appendEntry(ByteBuf entry) {
         long position = Entries.getPosition(entry);
-        if (isEmpty()) {
-            syncedPosition = position;
-        } else if (position != endPosition) {
+        if (position != endPosition) {
             throw new IllegalStateException("entry position=" + position + " must equal endPosition=" + endPosition);
         }
         if (Entries.getType(entry) == EntryType.SEGMENT_START) {
@@ -94,11 +145,16 @@ public final class ShardLog {
             return;
         }
         writeStartNs = loop.getNanoTime();
+        if (unrecordedTailPosition != 0) {
+            files.writeTailPosition(unrecordedTailPosition, this::writeEntries);
+            unrecordedTailPosition = 0;
+            return;
+        }
         long limit = Math.min(findSegmentEnd(syncedPosition), syncedPosition + MAX_WRITE_BYTES);
         List<ByteBuf> parts = cache.retainEntries(syncedPosition, limit);
         long writtenPosition = syncedPosition + Buffers.countBytes(parts);
         files.appendDurably(findSegmentBase(syncedPosition), syncedPosition, parts, allocator, () -> {
-            syncedPosition = writtenPosition;
+            syncedPosition = Math.max(syncedPosition, writtenPosition);
             writeEntries();
             listener.onSynced();
             cache.evictEntries(syncedPosition, cacheLimitBytes);
@@ -110,13 +166,14 @@ public final class ShardLog {
      * is empty if no intact entry starts at {@code position}.
      */
     public void readEntries(long position, int maxBytes, Consumer<ByteBuf> callback) {
-        if (closed || position < getStartPosition() || position >= endPosition) {
+        if (closed || !containsPosition(position)) {
             callback.accept(Unpooled.EMPTY_BUFFER);
         } else if (cache.containsPosition(position)) {
             callback.accept(Buffers.concatenateBuffers(allocator, cache.retainEntries(position, position + maxBytes)));
         } else {
             Consumer<ByteBuf> complete = data -> {
                 if (!data.isReadable()) {
+                    lastUnreadablePosition = Math.max(lastUnreadablePosition, position);
                     reportDamage(position);
                 }
                 callback.accept(data);
@@ -137,9 +194,16 @@ public final class ShardLog {
      * verifies no checksum. {@code callback} may run inside the call, and owns the data, which is null after an error.
      */
     public void readRanges(long[] positions, int[] lengths, Consumer<@Nullable ByteBuf> callback) {
-        if (closed || isEmpty() || positions[0] < getStartPosition()) {
+        if (closed || isEmpty()) {
             callback.accept(null);
             return;
+        }
+        for (long position : positions) {
+            if (!containsPosition(position)) {
+                reportDamage(position);
+                callback.accept(null);
+                return;
+            }
         }
         List<Integer> groupEnds = new ArrayList<>();
         for (int index = 0; index < positions.length; ) {
@@ -193,24 +257,47 @@ public final class ShardLog {
         return output;
     }
 
-    /** Requests a repair of the segment that contains {@code position}, unless retention has deleted it. */
+    /** Requests a repair of the segment or gap that contains {@code position}. */
     public void reportDamage(long position) {
-        if (!closed && !isEmpty() && position >= getStartPosition()) {
+        if (closed) {
+            return;
+        }
+        if (containsPosition(position)) {
             listener.onDamagedSegment(findSegmentBase(position));
+        } else {
+            reportGapRead();
         }
     }
 
-    /** Deletes the oldest segment if it ends at or before {@code position}. One at a time, so a crash leaves no gap. */
+    public void reportGapRead() {
+        if (!closed) {
+            listener.onGapRead();
+        }
+    }
+
+    /** Deletes the oldest segment's files if it ends at or before {@code position}. */
     public void deleteBefore(long position) {
         files.deleteExpiredSpareFiles(loop.getNanoTime());
-        Long secondBase = isEmpty() ? null : segmentBases.higher(segmentBases.first());
-        if (deleting || secondBase == null || secondBase > Math.min(position, syncedPosition)) {
+        NavigableMap<Long, Long> sizes = files.getSegmentSizes();
+        Long secondBase = sizes.isEmpty() ? null : sizes.higherKey(sizes.firstKey());
+        if (deleting || secondBase == null) {
+            return;
+        }
+        long base = sizes.firstKey();
+        boolean complete = segmentBases.contains(base);
+        if ((complete ? findSegmentEnd(base) : secondBase) > Math.min(position, syncedPosition)) {
             return;
         }
         deleting = true;
-        long base = segmentBases.first();
-        segmentBases.remove(base);
-        files.recycleSegment(base, loop.getNanoTime(), () -> deleting = false);
+        if (complete) {
+            long end = findGapEnd(findSegmentEnd(base));
+            gaps.headMap(end).clear();
+            gaps.put(0L, end);
+            segmentBases.remove(base);
+            files.recycleSegment(base, loop.getNanoTime(), () -> deleting = false);
+        } else {
+            files.deleteSegment(base, () -> deleting = false);
+        }
     }
 
     /** Drops the entries that are not yet written. The caller then drains the files. */
@@ -222,6 +309,40 @@ public final class ShardLog {
     public void setCacheLimitBytes(long limitBytes) {
         cacheLimitBytes = limitBytes;
         cache.evictEntries(syncedPosition, limitBytes);
+    }
+
+    /** Whether {@code position} is in a segment of this replica, and not in a gap. */
+    public boolean containsPosition(long position) {
+        return !isEmpty()
+                && position >= segmentBases.first()
+                && position < endPosition
+                && findGapEnd(position) == position;
+    }
+
+    /** The end of the gap that contains {@code position}, or else {@code position}. */
+    public long findGapEnd(long position) {
+        Map.Entry<Long, Long> gap = gaps.isEmpty() ? null : gaps.floorEntry(position);
+        return gap == null ? position : Math.max(position, gap.getValue());
+    }
+
+    /** The parts of the gaps from {@code position} on, as the end of each by its start. */
+    public NavigableMap<Long, Long> findGaps(long position) {
+        NavigableMap<Long, Long> found = new TreeMap<>(gaps.tailMap(position, false));
+        if (findGapEnd(position) > position) {
+            found.put(position, findGapEnd(position));
+        }
+        return found;
+    }
+
+    public long countGapBytes(long position) {
+        return findGaps(position).entrySet().stream()
+                .mapToLong(gap -> gap.getValue() - gap.getKey())
+                .sum();
+    }
+
+    /** Whether {@link #readEntries} has failed in the segment that contains {@code position}, or in a later one. */
+    public boolean wasDamaged(long position) {
+        return lastUnreadablePosition >= findSegmentBase(position);
     }
 
     public boolean isCached(long position) {
@@ -253,7 +374,7 @@ public final class ShardLog {
     }
 
     public long getSizeBytes() {
-        return endPosition - getStartPosition();
+        return endPosition - getStartPosition() - countGapBytes(getStartPosition());
     }
 
     /** How long the write in flight has taken; 0 if there is none. */
@@ -267,6 +388,7 @@ public final class ShardLog {
 
     public long findSegmentEnd(long position) {
         Long nextBase = segmentBases.higher(position);
-        return nextBase == null ? endPosition : nextBase;
+        Long gapStart = gaps.higherKey(position);
+        return Math.min(nextBase == null ? endPosition : nextBase, gapStart == null ? endPosition : gapStart);
     }
 }

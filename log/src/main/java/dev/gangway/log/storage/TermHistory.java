@@ -52,6 +52,11 @@ public record TermHistory(long[] terms, long[] startPositions) {
         return knownTerm != 0 ? knownTerm == term : terms.length > 0 && term < terms[0];
     }
 
+    /** Whether {@code entry} is the log's entry at its position. */
+    public boolean containsEntry(ByteBuf entry) {
+        return hasTermAt(Entries.getPosition(entry), Entries.getTerm(entry));
+    }
+
     /** The term of the entry that contains {@code position}; 0 before the oldest known term. */
     public long findTermAt(long position) {
         int index = Arrays.binarySearch(startPositions, position);

@@ -15,6 +15,7 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedProcess;
 import dev.gangway.simulatedruntime.Simulator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,6 +76,11 @@ class LargePositionTest implements ShardLog.Listener {
     public void onSynced() {}
 
     @Override
+    public void onGapRead() {
+        throw new AssertionError("a read reached a gap");
+    }
+
+    @Override
     public void onDamagedSegment(long base) {
         throw new AssertionError("the segment at base=" + base + " is damaged");
     }
@@ -106,7 +112,13 @@ class LargePositionTest implements ShardLog.Listener {
         Environment environment = process.createEnvironment();
         ShardFiles files = ShardFiles.scanDisk(process.getDisk()).getOrDefault(1, new ShardFiles(process.getDisk(), 1));
         CompletableFuture<ShardStore> store = new CompletableFuture<>();
-        new ShardLoader(environment, files, this, store::complete).loadEntries(Long.MAX_VALUE);
+        new ShardLoader(
+                        environment,
+                        files,
+                        this,
+                        (position, term, next, callback) -> callback.accept(Unpooled.EMPTY_BUFFER),
+                        store::complete)
+                .loadEntries(Long.MAX_VALUE);
         simulator.runUntil(store::isDone, Duration.ofSeconds(5));
         return store.join();
     }

@@ -1,0 +1,89 @@
+package dev.gangway.log.replication;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's limit on the bytes of one kind of background work. Its busy replicas divide a fixed rate equally, and each one also
+ * gets a multiple of what is appended to it. So the work outruns retention at any load.
+ */
+final class BackgroundRate {
+    private static final long MAX_CREDIT_BYTES = 16 << 20;
+
+    private final long bytesPerSecond;
+    private final int appendFactor;
+    private int activeShareCount;
+
+    private BackgroundRate(long bytesPerSecond, int appendFactor) {
+        this.bytesPerSecond = bytesPerSecond;
+        this.appendFactor = appendFactor;
+    }
+
+    static BackgroundRate createCopyRate() {
+        return new BackgroundRate(64 << 20, 2);
+    }
+
+    static BackgroundRate createScrubRate() {
+        return new BackgroundRate(4 << 20, 1);
+    }
+
+    Share createShare() {
+        return new Share();
+    }
+
+    /** One replica's part of the rate. */
+    final class Share {
+        private boolean active;
+        private long creditBytes;
+        private long updateNs;
+        private long logEndPosition;
+        private @Nullable Runnable deferredTask;
+
+        /** Called on every tick while the replica has work. */
+        void addCredit(long nowNs, long newLogEndPosition) {
+            if (active) {
+                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNs - updateNs);
+                long appendedBytes = Math.min(MAX_CREDIT_BYTES, newLogEndPosition - logEndPosition);
+                creditBytes = Math.min(
+                        MAX_CREDIT_BYTES,
+                        creditBytes
+                                + bytesPerSecond * elapsedMs / 1_000 / activeShareCount
+                                + appendFactor * appendedBytes);
+            } else {
+                active = true;
+                activeShareCount++;
+                creditBytes = 1;
+            }
+            updateNs = nowNs;
+            logEndPosition = newLogEndPosition;
+            if (creditBytes > 0) {
+                runDeferredTask();
+            }
+        }
+
+        /** Charges for {@code byteCount} bytes that were transferred, and runs {@code next} once the rate allows more. */
+        void chargeBytes(long byteCount, Runnable next) {
+            creditBytes -= byteCount;
+            deferredTask = next;
+            if (creditBytes > 0) {
+                runDeferredTask();
+            }
+        }
+
+        /** Runs the deferred task, if there is one, whatever the rate allows. */
+        void runDeferredTask() {
+            Runnable task = deferredTask;
+            deferredTask = null;
+            if (task != null) {
+                task.run();
+            }
+        }
+
+        /** The replica has no more work. */
+        void release() {
+            activeShareCount -= active ? 1 : 0;
+            active = false;
+            deferredTask = null;
+        }
+    }
+}

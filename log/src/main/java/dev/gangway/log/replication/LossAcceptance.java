@@ -1,0 +1,52 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.log.partition.LogStart;
+import dev.gangway.log.partition.SegmentIndex;
+import dev.gangway.log.partition.ShardStore;
+import dev.gangway.log.storage.EntryType;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends the wait for committed entries that no replica has, with the operator's consent. */
+final class LossAcceptance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LossAcceptance.class);
+
+    private LossAcceptance() {}
+
+    /**
+     * Takes one step towards a log start after the lost entry, because offsets have no gaps. The consent covers only
+     * entries from before the leader's term.
+     */
+    static void trimLostEntries(Leader leader, SegmentRepair.Failure failure) {
+        ShardStore store = leader.getStore();
+        if (store.getState().getTerms().findTermAt(failure.position()) == leader.getTerm()
+                || store.getState().getLogStart().indexPosition()
+                        != store.getIndex().getLogStart().indexPosition()) {
+            return;
+        }
+        List<SegmentIndex> segments = store.getIndex().getSegments();
+        for (int index = 1; index < segments.size(); index++) {
+            SegmentIndex first = segments.get(index);
+            if (first.getDataPosition() >= failure.end()) {
+                LOGGER.warn(
+                        "Accepting the loss at position={} of shardId={}: the log now starts at position={}",
+                        failure.position(),
+                        leader.getShard().id(),
+                        first.getBasePosition());
+                ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
+                new LogStart(
+                                first.getBasePosition(),
+                                first.getDataPosition(),
+                                segments.get(index - 1).getEndBounds())
+                        .writeTo(entry);
+                leader.appendEntry(entry);
+                return;
+            }
+        }
+        if (store.getLog().findSegmentBase(store.getLog().getEndPosition()) < failure.end()) {
+            leader.rollSegment();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.cluster.LogPosition;
+import dev.gangway.protocol.cluster.RecordedPosition;
+import dev.gangway.protocol.cluster.RecoveryReport.Wait;
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the most complete log of a {@link Quorum} may lack committed entries. */
+final class LossCheck {
+    static final String REMEDY = "restore the lost files, or run cluster force-recovery --accept-data-loss";
+
+    private LossCheck() {}
+
+    /** Returns null if the leader may continue from {@code bestLog}. */
+    static @Nullable RecoveryWait findLoss(
+            ShardInfo shard,
+            RecordedPosition recorded,
+            List<Quorum.Voter> voters,
+            Map<String, LogSummary> logsByNodeId,
+            LogSummary bestLog) {
+        LogPosition recordedPosition = recorded.position();
+        if (recorded.lossAcceptedEpoch() > Replica.toLeaderEpoch(recordedPosition.term())) {
+            return null;
+        }
+        boolean contradicted = bestLog.toEndPosition().compareTo(recordedPosition) < 0;
+        long lostBytes = contradicted ? Math.max(0, recordedPosition.position() - bestLog.endPosition()) : 0;
+        List<String> emptyNodeIds = voters.stream()
+                .filter(voter -> !voter.healthy())
+                .map(Quorum.Voter::nodeId)
+                .filter(nodeId -> logsByNodeId.getOrDefault(nodeId, bestLog).endPosition() == 0)
+                .filter(nodeId -> !shard.abandonedReplicas().contains(nodeId))
+                .sorted()
+                .toList();
+        if (emptyNodeIds.size() >= shard.countMajority() && (bestLog.hasServed() || contradicted)) {
+            return new RecoveryWait(
+                    Wait.EMPTY_MAJORITY,
+                    lostBytes,
+                    "the replicas on " + String.join(", ", emptyNodeIds)
+                            + " are empty, so committed entries may be lost; " + REMEDY);
+        } else if (!contradicted) {
+            return null;
+        }
+        String description = "the most complete log ends at position=" + bestLog.endPosition()
+                + ", but the coordinators recorded position=" + recordedPosition.position() + " as committed; ";
+        List<String> missingNodeIds = Quorum.findMissingReplicas(shard, voters);
+        return missingNodeIds.isEmpty()
+                ? new RecoveryWait(Wait.RECORDED_POSITION, lostBytes, description + REMEDY)
+                : new RecoveryWait(Wait.REPLICAS, 0, description + "waiting for " + String.join(", ", missingNodeIds));
+    }
+}
