@@ -225,7 +225,7 @@ class JobShardTest {
 
     @Test
     void reportsLossOfEveryReplica() {
-coordinator.stopRecordingPositions();
+        coordinator.stopRecordingPositions();
         appendBatch(CHANGELOG_TOPIC, 1, 1, 0);
         coordinator.commitEpoch(1);
         for (String nodeId : cluster.getNodeIds()) {

@@ -98,10 +98,15 @@ final class ProcessDisk implements Disk {
     @Override
     public void syncFile(String path, Callback callback) {
         submitMutation(path, true, callback, fileSystem -> {
-SimulatedFile file = fileSystem.getFile(path);
-try { device.checkSync(path); } catch (IOException error) { file.failSync(); throw error; }
-file.syncContent();
-});
+            SimulatedFile file = fileSystem.getFile(path);
+            try {
+                device.checkSync(path);
+            } catch (IOException error) {
+                file.failSync();
+                throw error;
+            }
+            file.syncContent();
+        });
     }
 
     @Override

@@ -1,6 +1,4 @@
 package dev.gangway.simulatedruntime;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A host's storage device and page cache, with its faults. It outlives the host's processes. */
 public final class SimulatedDisk {
@@ -22,7 +22,7 @@ public final class SimulatedDisk {
     private Latency latency = DEFAULT_LATENCY;
     private long totalBytes = 64L << 30;
     private double failureProbability;
-private @Nullable Pattern failingSyncPattern;
+    private @Nullable Pattern failingSyncPattern;
     private boolean hung;
     private boolean full;
 
@@ -72,7 +72,7 @@ private @Nullable Pattern failingSyncPattern;
     public void clearFaults() {
         latency = DEFAULT_LATENCY;
         failureProbability = 0;
-failingSyncPattern = null;
+        failingSyncPattern = null;
         full = false;
         setHung(false);
     }
@@ -90,29 +90,33 @@ failingSyncPattern = null;
     }
 
     /** Overwrites a range of the file with zeros, up to its end. */
-public void zeroRange(String path, int position, int length) {
-getFile(path).zeroRange(position, length);
-}
+    public void zeroRange(String path, int position, int length) {
+        getFile(path).zeroRange(position, length);
+    }
 
-/** Durably deletes a file, or a directory with its content, at once. */
-public void deletePath(String path) { fileSystem.deletePath(path); }
+    /** Durably deletes a file, or a directory with its content, at once. */
+    public void deletePath(String path) {
+        fileSystem.deletePath(path);
+    }
 
-/**
- * The next sync of a file whose path matches {@code regex} fails. As in Linux, the unsynced writes stay readable, and no
- * later sync stores them.
- */
-public void failNextSync(String regex) { failingSyncPattern = Pattern.compile(regex); }
+    /**
+     * The next sync of a file whose path matches {@code regex} fails. As in Linux, the unsynced writes stay readable, and no
+     * later sync stores them.
+     */
+    public void failNextSync(String regex) {
+        failingSyncPattern = Pattern.compile(regex);
+    }
 
-/** Throws if the sync of {@code path} is chosen to fail. */
-void checkSync(String path) throws IOException {
-if (failingSyncPattern != null && failingSyncPattern.matcher(path).matches()) {
-failingSyncPattern = null;
-throw new IOException(path + ": Input/output error");
-}
-checkOperation(path, 0);
-}
+    /** Throws if the sync of {@code path} is chosen to fail. */
+    void checkSync(String path) throws IOException {
+        if (failingSyncPattern != null && failingSyncPattern.matcher(path).matches()) {
+            failingSyncPattern = null;
+            throw new IOException(path + ": Input/output error");
+        }
+        checkOperation(path, 0);
+    }
 
-/** Deletes everything. Stop the host's process first. */
+    /** Deletes everything. Stop the host's process first. */
     public void eraseFiles() {
         fileSystem = new SimulatedFileSystem();
     }

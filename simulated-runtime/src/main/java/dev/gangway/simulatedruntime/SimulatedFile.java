@@ -53,16 +53,16 @@ final class SimulatedFile {
     }
 
     /** The pages of the unsynced writes become clean without being stored. */
-void failSync() {
-unsyncedWrites.clear();
-}
+    void failSync() {
+        unsyncedWrites.clear();
+    }
 
-void zeroRange(int position, int length) {
-visibleContent.zeroRange(position, length);
-durableContent.zeroRange(position, length);
-}
+    void zeroRange(int position, int length) {
+        visibleContent.zeroRange(position, length);
+        durableContent.zeroRange(position, length);
+    }
 
-/** The new size is durable; unsynced writes below it remain unsynced. */
+    /** The new size is durable; unsynced writes below it remain unsynced. */
     void truncateContent(int size) {
         visibleContent.truncateBytes(size);
         durableContent.truncateBytes(size);
@@ -91,8 +91,10 @@ durableContent.zeroRange(position, length);
                 case KEEP_PREFIX -> persistPrefix(random.nextLong(unsyncedBytes + 1));
                 case KEEP_RANDOM_SECTORS -> unsyncedWrites.forEach(write -> persistRandomSectors(write, random));
             }
-            unsyncedWrites.clear(); }
-visibleContent = new Content(); visibleContent.writeBytes(0, durableContent.bytes, 0, durableContent.size);
+            unsyncedWrites.clear();
+        }
+        visibleContent = new Content();
+        visibleContent.writeBytes(0, durableContent.bytes, 0, durableContent.size);
         entryDurable = true;
         return true;
     }
@@ -141,9 +143,12 @@ visibleContent = new Content(); visibleContent.writeBytes(0, durableContent.byte
             }
         }
 
-        void zeroRange(int position, int length) { Arrays.fill(bytes, Math.min(position, size), Math.min(position + length, size), (byte) 0); }
+        void zeroRange(int position, int length) {
+            Arrays.fill(bytes, Math.min(position, size), Math.min(position + length, size), (byte) 0);
+        }
 
-void invertByte(int position) { if (position < size) {
+        void invertByte(int position) {
+            if (position < size) {
                 bytes[position] = (byte) ~bytes[position];
             }
         }

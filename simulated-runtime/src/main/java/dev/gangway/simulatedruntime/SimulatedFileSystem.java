@@ -69,12 +69,14 @@ final class SimulatedFileSystem {
 
     void deletePath(String path) {
         // '0' is the character after '/'.
-for (NavigableMap<String, SimulatedFile> deleted : List.of(files.subMap(path, true, path, true), files.subMap(path + "/", true, path + "0", false))) {
-usedBytes -= deleted.values().stream().mapToLong(SimulatedFile::getSize).sum();
-deleted.clear();
-}
-directories.remove(path);
-directories.subSet(path + "/", path + "0").clear();
+        for (NavigableMap<String, SimulatedFile> deleted :
+                List.of(files.subMap(path, true, path, true), files.subMap(path + "/", true, path + "0", false))) {
+            usedBytes -=
+                    deleted.values().stream().mapToLong(SimulatedFile::getSize).sum();
+            deleted.clear();
+        }
+        directories.remove(path);
+        directories.subSet(path + "/", path + "0").clear();
     }
 
     long getUsedBytes() {

@@ -4,8 +4,8 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardLog;
-import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.RecoveryReport;
+import dev.gangway.protocol.cluster.ReplicaProgress;
 import dev.gangway.protocol.cluster.ShardInfo;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
@@ -355,7 +355,9 @@ public final class Leader {
     /** Null unless the election waits for lost entries, or has waited {@code minStalledMs} for replicas. */
     @Nullable
     RecoveryWait findRecoveryWait(long minStalledMs) {
-        boolean lacksQuorum = phase == Phase.FENCING && getStalledMs() >= minStalledMs && !Quorum.canElect(getShard(), collectVoters());
+        boolean lacksQuorum = phase == Phase.FENCING
+                && getStalledMs() >= minStalledMs
+                && !Quorum.canElect(getShard(), collectVoters());
         return lacksQuorum ? new RecoveryWait(RecoveryReport.Wait.REPLICAS, 0, describeWait()) : loss;
     }
 

@@ -47,7 +47,7 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable FollowerSession session;
     private @Nullable String diskError;
     private long unloadedNs;
-private long unloadedMissingBytes;
+    private long unloadedMissingBytes;
 
     /**
      * Creates a replica that does nothing until {@link #start}.
@@ -222,8 +222,9 @@ private long unloadedMissingBytes;
             loader = null;
         }
         tailRepair.close();
-        if (repairs != null) { unloadedMissingBytes = repairs.getMissingBytes();
-repairs.close();
+        if (repairs != null) {
+            unloadedMissingBytes = repairs.getMissingBytes();
+            repairs.close();
             repairs = null;
         }
         if (store != null) {
@@ -328,7 +329,7 @@ repairs.close();
                 servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
                 servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
                 getSizeBytes(),
-createProgress(),
+                createProgress(),
                 new RecoveryReport(
                         findCommittedPosition(),
                         wait == null ? RecoveryReport.Wait.NONE : wait.kind(),
@@ -337,8 +338,8 @@ createProgress(),
     }
 
     private @Nullable RecoveryWait findRecoveryWait() {
-        RecoveryWait electionWait =
-                leader == null ? null : leader.findRecoveryWait(REPORTED_STALL_MS); if (electionWait != null) {
+        RecoveryWait electionWait = leader == null ? null : leader.findRecoveryWait(REPORTED_STALL_MS);
+        if (electionWait != null) {
             return electionWait;
         }
         return repairs == null ? tailRepair.findWait() : repairs.findWait();
@@ -346,7 +347,9 @@ createProgress(),
 
     private ReplicaProgress createProgress() {
         return new ReplicaProgress(
-                store == null ? 0 : store.getLog().getSyncedPosition(), getMissingBytes(), leader == null ? List.of() : leader.listInSyncReplicas(),
+                store == null ? 0 : store.getLog().getSyncedPosition(),
+                getMissingBytes(),
+                leader == null ? List.of() : leader.listInSyncReplicas(),
                 leader == null ? ReplicaProgress.NO_VERSION : leader.getCommittedReplicaSetVersion());
     }
 
