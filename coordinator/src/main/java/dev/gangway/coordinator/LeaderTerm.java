@@ -11,6 +11,7 @@ import dev.gangway.coordinator.membership.NodeRegistry;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.ClusterOrigin;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStateMachine;
@@ -27,7 +28,6 @@ import dev.gangway.coordinator.topic.KafkaRequestHandler;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.EventLoop;
 import java.util.List;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,11 +80,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
             return;
         }
         store.proposeChanges(List.of(new Change.BeginTerm(loop.getRandom().nextLong())));
-        if (store.getProposed().getClusterId() == null) {
-            UUID clusterId =
-                    new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong());
-            store.proposeChanges(List.of(new Change.InitializeCluster(clusterId.toString())));
-        }
+        store.proposeChanges(ClusterOrigin.planChanges(store.getProposed(), log.getIdentity(), loop.getRandom()));
         executor.reconcileExecutions();
     }
 

@@ -180,7 +180,11 @@ final class RecoveryFixture {
 
     /** Reads every topic, and fails if a record of {@link #history} is missing or has changed. */
     void verifyRecords() {
-        ModelConsumers consumers = new ModelConsumers(cluster, history);
+        readTopics(history);
+    }
+
+    void readTopics(History target) {
+        ModelConsumers consumers = new ModelConsumers(cluster, target);
         consumers.finishReading();
         simulator.runUntil(consumers::isFinished, TIMEOUT);
     }

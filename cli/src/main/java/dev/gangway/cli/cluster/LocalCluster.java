@@ -78,7 +78,7 @@ public final class LocalCluster {
 
     /**
      * Stores the settings, starts every node that is not running, and waits until the cluster is ready. On a failure it
-     * stops the nodes that it started.
+     * stops the nodes that it started, unless the cluster waits for lost data, for which the operator needs them.
      */
     public void startCluster() throws IOException {
         List<StartedNode> startedNodes;
@@ -101,6 +101,10 @@ public final class LocalCluster {
         } catch (RuntimeException error) {
             startedNodes.forEach(node -> node.process().destroyForcibly());
             throw error;
+        }
+        Optional<String> wait = findWaitForLostData();
+        if (wait.isPresent()) {
+            throw CommandException.createFailure("the nodes are running, but " + wait.get());
         }
     }
 
@@ -232,7 +236,10 @@ public final class LocalCluster {
 
     private void waitUntilReady(List<StartedNode> startedNodes) {
         Duration timeout = START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size()));
-        if (!waitWhileRunning(startedNodes, () -> findUnreadyReason().isEmpty(), timeout)) {
+        if (!waitWhileRunning(
+                startedNodes,
+                () -> findUnreadyReason().isEmpty() || findWaitForLostData().isPresent(),
+                timeout)) {
             throw CommandException.createFailure("the cluster is not ready after " + timeout.toSeconds() + " s: "
                     + findUnreadyReason().orElse("") + "; see the logs in " + directory.getRoot());
         }
@@ -244,9 +251,6 @@ public final class LocalCluster {
         if (status == null) {
             acceptCoordinatorsIfRequired(String.valueOf(probe.error()));
             return Optional.of(String.valueOf(probe.error()));
-        }
-        if (status.waitingFor() != null) {
-            return Optional.of(status.waitingFor());
         }
         Set<String> aliveIds = listAliveIds(status);
         List<String> missingIds = nodes.stream()
@@ -271,6 +275,18 @@ public final class LocalCluster {
                 // The next probe reports the coordinators' state, and repeats the request if they still wait.
             }
         }
+    }
+
+    private Optional<String> findWaitForLostData() {
+        ClusterStatus status = probeCoordinators().status();
+        if (status == null) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(status.waitingFor())
+                .or(() -> status.shards().stream()
+                        .filter(shard -> !shard.available() && shard.waitsFor().needsConsent())
+                        .findFirst()
+                        .map(shard -> "shard " + shard.id() + " waits for lost data: " + shard.detail()));
     }
 
     private CoordinatorProbe probeCoordinators() {

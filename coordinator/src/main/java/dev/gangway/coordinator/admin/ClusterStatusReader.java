@@ -88,6 +88,15 @@ final class ClusterStatusReader {
 
     private List<String> listWarnings(Metadata metadata) {
         List<String> warnings = new ArrayList<>(membership.listRefusals());
+        List<Integer> waitingIds = metadata.getShards().stream()
+                .filter(shard -> health.getRecoveryReport(shard).waitsFor().needsConsent())
+                .map(ShardInfo::id)
+                .toList();
+        if (!waitingIds.isEmpty()) {
+            warnings.add(
+                    "shards " + waitingIds + " wait for lost data. Start their log nodes on complete data directories,"
+                            + " or run `cluster force-recovery --accept-data-loss`");
+        }
         for (LogSession node : membership.getLogNodes()) {
             List<Integer> unknownIds = node.getRegistration().storedShardIds().stream()
                     .filter(shardId -> metadata.findShard(shardId) == null
@@ -140,6 +149,7 @@ final class ClusterStatusReader {
                 shard.replicas(),
                 health.listCaughtUpReplicas(shard),
                 health.getSizeBytes(shard),
+                health.getRecoveryReport(shard).waitsFor(),
                 waits.describeShard(shard));
     }
 

@@ -19,7 +19,6 @@ import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardInfo;
-import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -51,7 +50,7 @@ final class ShardLossRecovery {
     /** Covers the shards whose replicas all answer, and are known to be incomplete. */
     void acceptKnownLosses() {
         for (ShardInfo shard : List.copyOf(metadata.getShards())) {
-            if (findLeaderReport(shard).waitsFor().needsConsent()) {
+            if (health.getRecoveryReport(shard).waitsFor().needsConsent()) {
                 acceptLoss(shard);
             }
         }
@@ -61,7 +60,7 @@ final class ShardLossRecovery {
     void acceptAbandonedReplicas(String nodeId) {
         for (ShardInfo shard : List.copyOf(metadata.getShards())) {
             if (shard.abandonedReplicas().contains(nodeId)
-                    && findLeaderReport(shard).waitsFor() != Wait.NONE
+                    && health.getRecoveryReport(shard).waitsFor() != Wait.NONE
                     && listRemainingReplicas(shard).stream().allMatch(id -> health.findReport(shard, id) != null)) {
                 acceptLoss(shard);
             }
@@ -73,7 +72,7 @@ final class ShardLossRecovery {
     }
 
     private void acceptLoss(ShardInfo shard) {
-        RecoveryReport report = findLeaderReport(shard);
+        RecoveryReport report = health.getRecoveryReport(shard);
         List<TopicInfo> topics = metadata.getTopics().stream()
                 .map(Topic::info)
                 .filter(topic -> topic.shardIds().contains(shard.id()))
@@ -141,11 +140,6 @@ final class ShardLossRecovery {
                         .orElseThrow(() -> new AdminException(
                                 Kind.UNAVAILABLE,
                                 "log node " + nodeId + " has not reported the end of shard " + shard.id()));
-    }
-
-    private RecoveryReport findLeaderReport(ShardInfo shard) {
-        ShardReport report = health.findReport(shard, shard.leader());
-        return report == null ? RecoveryReport.NONE : report.recovery();
     }
 
     private static List<String> listRemainingReplicas(ShardInfo shard) {

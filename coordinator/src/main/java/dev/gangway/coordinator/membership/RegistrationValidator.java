@@ -91,7 +91,11 @@ final class RegistrationValidator {
             if (node.storedShardIds().stream().anyMatch(shardId -> shardId >= metadata.getNextShardId())) {
                 return "its data directory names no cluster, and has shards that this cluster never created";
             }
-        } else if (!copy.topology().clusterId().equals(metadata.getClusterId())) {
+        } else if (!copy.topology().clusterId().equals(metadata.getClusterId())
+                && !metadata.getLossRecords()
+                        .getOrigin()
+                        .formerClusterIds()
+                        .contains(copy.topology().clusterId())) {
             return "its data directory has clusterId=" + copy.topology().clusterId() + ", not "
                     + metadata.getClusterId();
         }

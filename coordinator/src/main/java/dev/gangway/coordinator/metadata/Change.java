@@ -30,6 +30,13 @@ public sealed interface Change {
         }
     }
 
+    record PutOrigin(ClusterOrigin origin) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getLossRecords().setOrigin(origin);
+        }
+    }
+
     /** The first change of each leader term. */
     record BeginTerm(long termId) implements Change {
         @Override

@@ -20,6 +20,10 @@ public record LogNodeRecord(
         return incarnation != 0;
     }
 
+    public LogNodeRecord withoutRegistration() {
+        return new LogNodeRecord(info, host, zone, 0, mode).withAlive(false);
+    }
+
     public LogNodeRecord withMode(NodeMode newMode) {
         return new LogNodeRecord(info, host, zone, incarnation, newMode);
     }

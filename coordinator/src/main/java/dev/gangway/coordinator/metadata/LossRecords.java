@@ -10,9 +10,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the {@link Metadata} that tells lost data from data that was deleted or never existed. */
+/** The part of the {@link Metadata} that tells lost data or foreign data from data that was deleted or never existed. */
 public final class LossRecords {
     private final Map<Integer, RecordedPosition> positionsByShardId = new TreeMap<>();
+    private ClusterOrigin origin = ClusterOrigin.UNKNOWN;
     private MetadataHistory history = MetadataHistory.INITIAL;
     private ShardDeletions deletions = ShardDeletions.NONE;
     private @Nullable Rollback rollback;
@@ -20,6 +21,7 @@ public final class LossRecords {
 
     /** The stored form. */
     record Stored(
+            ClusterOrigin origin,
             MetadataHistory history,
             ShardDeletions deletions,
             List<RecordedPosition> shardPositions,
@@ -27,6 +29,7 @@ public final class LossRecords {
             @Nullable DataLossReport lastReport) {}
 
     void restoreFrom(Stored stored) {
+        origin = stored.origin();
         history = stored.history();
         deletions = stored.deletions();
         stored.shardPositions().forEach(this::putShardPosition);
@@ -35,7 +38,11 @@ public final class LossRecords {
     }
 
     Stored toStored() {
-        return new Stored(history, deletions, listShardPositions(), rollback, lastReport);
+        return new Stored(origin, history, deletions, listShardPositions(), rollback, lastReport);
+    }
+
+    public ClusterOrigin getOrigin() {
+        return origin;
     }
 
     public MetadataHistory getHistory() {
@@ -74,6 +81,10 @@ public final class LossRecords {
     void recordShardDeletion(int shardId) {
         deletions = deletions.addShard(shardId);
         positionsByShardId.remove(shardId);
+    }
+
+    void setOrigin(ClusterOrigin newOrigin) {
+        origin = newOrigin;
     }
 
     void setHistory(MetadataHistory newHistory) {

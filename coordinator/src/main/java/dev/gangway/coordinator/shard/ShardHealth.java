@@ -2,6 +2,7 @@ package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
@@ -30,6 +31,12 @@ public final class ShardHealth {
         return report != null && report.state() == State.LEADING && report.leaderEpoch() == shard.leaderEpoch()
                 ? report
                 : null;
+    }
+
+    /** What the appointed leader has found out about missing replicas and lost data. */
+    public RecoveryReport getRecoveryReport(ShardInfo shard) {
+        ShardReport report = findReport(shard, shard.leader());
+        return report == null ? RecoveryReport.NONE : report.recovery();
     }
 
     public boolean isServing(ShardInfo shard) {

@@ -59,8 +59,10 @@ public final class TopologyPublisher {
                 selectRecorded(membership.getLogNodes()), new CoordinatorMessage.Committed(job.toCommit()));
     }
 
+    /** A worker keeps the first cluster id that it gets, so a copy must not send the original's. */
     private void sendTopology(Collection<? extends Session> workers) {
-        if (store.getCommitted().getClusterId() != null) {
+        String clusterId = store.getCommitted().getClusterId();
+        if (clusterId != null && clusterId.equals(store.getProposed().getClusterId())) {
             Session.broadcastMessage(workers, new CoordinatorMessage.Topology(buildTopology()));
         }
     }
@@ -100,10 +102,7 @@ public final class TopologyPublisher {
         return new LogTopology(
                 requireNonNull(metadata.getClusterId()),
                 metadata.getTopologyVersion(),
-                metadata.getLogNodes().stream()
-                        .filter(LogNodeRecord::hasRegistered)
-                        .map(LogNodeRecord::info)
-                        .toList(),
+                metadata.getLogNodes().stream().map(LogNodeRecord::info).toList(),
                 metadata.getTopics().stream().map(Topic::info).toList(),
                 List.copyOf(metadata.getShards()),
                 metadata.getLossRecords().getDeletions());

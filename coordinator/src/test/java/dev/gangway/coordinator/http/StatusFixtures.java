@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,16 @@ final class StatusFixtures {
                     "worker-" + index, NodeStatus.NodeRole.WORKER, state, index == 91 ? MARKUP : null, usedSlotCount));
         }
         ShardStatus shard = new ShardStatus(
-                1, TopicKind.INPUT, "log-0", 1, true, List.of("log-0", "log-1"), List.of("log-0"), GIB, null);
+                1,
+                TopicKind.INPUT,
+                "log-0",
+                1,
+                true,
+                List.of("log-0", "log-1"),
+                List.of("log-0"),
+                GIB,
+                RecoveryReport.Wait.NONE,
+                null);
         return new ClusterStatus(
                 "cluster",
                 "coordinator-0",

@@ -31,6 +31,10 @@ public final class History {
                 record.offset());
     }
 
+    public void addRecords(History other) {
+        other.getTopics().forEach(topic -> other.listRecords(topic).forEach(this::addRecord));
+    }
+
     void markPunctual(LogRecord record) {
         punctualLocations.add(new Location(record.topic(), record.partition(), record.offset()));
     }

@@ -38,6 +38,7 @@ public final class ConsensusGroup {
     private final Simulator simulator;
     private final RandomGenerator random;
     private final int majority;
+    private final String identity;
     private final Map<String, ConsensusReplica> replicas = new TreeMap<>();
     private final List<byte[]> committedCommands = new ArrayList<>();
     private final ArrayDeque<byte[]> proposals = new ArrayDeque<>();
@@ -59,7 +60,8 @@ public final class ConsensusGroup {
         }
     }
 
-    ConsensusGroup(Simulator simulator, int replicaCount) {
+    ConsensusGroup(Simulator simulator, int replicaCount, String identity) {
+        this.identity = identity;
         this.simulator = simulator;
         random = simulator.getRandom();
         majority = replicaCount / 2 + 1;
@@ -70,6 +72,10 @@ public final class ConsensusGroup {
         ConsensusReplica replica = new ConsensusReplica(this, process, loop);
         replicas.put(replica.getNodeId(), replica);
         return replica;
+    }
+
+    String getIdentity() {
+        return identity;
     }
 
     /** The hosts whose coordinator believes that it leads. */

@@ -56,6 +56,11 @@ final class ConsensusReplica implements MetadataLog {
         return null;
     }
 
+    @Override
+    public String getIdentity() {
+        return group.getIdentity();
+    }
+
     /** Applies the committed commands that this replica lacks, after {@code snapshot} if it is behind that. */
     void deliverCommands(List<byte[]> commands, ConsensusGroup.Snapshot snapshot) {
         if (deliveredCount < snapshot.commandCount()) {

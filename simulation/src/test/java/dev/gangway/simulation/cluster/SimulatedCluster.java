@@ -61,7 +61,7 @@ public final class SimulatedCluster {
         this.shape = shape;
         loopMemoryBytes = shape.loopMemoryBytes();
         experiments = shape.experiments();
-        consensus = new ConsensusGroup(simulator, shape.coordinatorCount());
+        consensus = new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix);
         coordinators = addHosts("coordinator-", shape.coordinatorCount());
         logNodes = addHosts("log-", shape.logNodeCount());
         workers = addHosts("worker-", shape.workerCount());

@@ -1,0 +1,94 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.cluster.ConsensusGroup;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A copy of all data directories runs on other addresses, beside the original. */
+class ColdCopyTest {
+    private final RecoveryFixture original = new RecoveryFixture(3);
+    private ConsensusGroup.Backup backup;
+    private List<SimulatedDisk.Snapshot> disks;
+    private RecoveryFixture copy;
+
+    @BeforeEach
+    void copyDirectories() {
+        original.submitJob(JOB);
+        original.produceRecords(TOPIC, 2);
+        original.verifyRecords();
+        original.simulator.getHosts().forEach(SimulatedHost::killProcess);
+        backup = original.cluster.getConsensus().takeBackup();
+        disks = original.cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        original.simulator.getHosts().forEach(SimulatedHost::restartProcess);
+        original.awaitJobProgress();
+
+        copy = new RecoveryFixture(original.simulator, 3, "copy-");
+        copy.history.addRecords(original.history);
+        copy.cluster.getConsensus().restoreBackup(backup);
+        copy.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        copy.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        IntStream.range(0, 3).forEach(index -> copy.getLogNode(index).getDisk().restoreSnapshot(disks.get(index)));
+    }
+
+    @Test
+    void copyWorksAndChangesNothingInTheOriginal() {
+        List<Long> leaderEpochs = listLeaderEpochs(original.awaitReplication());
+        JobStatus job = original.getJob(JOB);
+        // Until the other nodes register, the copy's topology has the addresses of the original's. Each restart raises
+        // the copy's leader epochs, beyond those of the original.
+        for (int count = 0; count < 6; count++) {
+            copy.getLogNode(0).restartProcess();
+            original.produceRecords(TOPIC, 1);
+        }
+        assertThat(copy.getStatus().bootstrapServers()).isEqualTo("copy-log-0:2");
+        assertThat(copy.getStatus().shards()).noneMatch(ShardStatus::available);
+
+        copy.getLogNode(1).restartProcess();
+        copy.getLogNode(2).restartProcess();
+        assertThat(copy.awaitReplication().clusterId())
+                .isNotEqualTo(original.getStatus().clusterId());
+        copy.produceRecords(TOPIC, 1);
+        copy.awaitJobProgress();
+        copy.verifyRecords();
+
+        original.awaitJobProgress();
+        original.verifyRecords();
+        assertThat(listLeaderEpochs(original.getStatus())).isEqualTo(leaderEpochs);
+        assertThat(original.getJob(JOB).attempt()).isEqualTo(job.attempt());
+    }
+
+    @Test
+    void originalRefusesADirectoryThatTheCopyHasUsed() {
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        copy.awaitReplication();
+        copy.produceRecords(TOPIC, 2);
+
+        SimulatedHost host = original.getLogNode(0);
+        host.killProcess();
+        host.getDisk().restoreSnapshot(copy.getLogNode(0).getDisk().takeSnapshot());
+        host.restartProcess();
+
+        ClusterStatus status = original.waitUntil(current ->
+                current.warnings().stream().anyMatch(warning -> warning.contains("log-0 on host log-0 is refused")));
+        assertThat(status.waitingFor()).isNull();
+        original.produceRecords(TOPIC, 1);
+        original.verifyRecords();
+    }
+
+    private static List<Long> listLeaderEpochs(ClusterStatus status) {
+        return status.shards().stream().map(ShardStatus::leaderEpoch).toList();
+    }
+}
