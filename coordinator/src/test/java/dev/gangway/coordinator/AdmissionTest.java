@@ -13,18 +13,23 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
     static LongStream listSeeds() {
@@ -102,14 +107,95 @@ class AdmissionTest {
 
     @Test
     void workerLostDuringDeploymentLeavesNoTaskOfThatAttemptStarted() {
-        SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 1);
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 6, 1);
         cluster.behavior.prepareDelayMs = 100;
         cluster.simulator.scheduleAction(Duration.ofMillis(50), cluster.getHost("worker-1")::killProcess);
-        assertThat(cluster.submitJob("job", 4).parallelism()).isEqualTo(3);
+        assertThat(cluster.submitJob("job", 4).parallelism()).isEqualTo(4);
         List<Deployment> deployments = cluster.checker.listDeployments("job");
         assertThat(deployments).hasSize(2);
         assertThat(cluster.checker.findStartTimeNs(deployments.get(0).attempt()))
                 .isNull();
+    }
+
+    /** The job needs every slot. Before the submission, the worker is idle, and its silence is not yet a failure. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "50, false", "50, true"})
+    void submissionThatLosesAWorkerIsRefusedAndLeavesNothing(long faultDelayMs, boolean isKill) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 6, 4, 3);
+        cluster.runForMs(3000);
+        cluster.behavior.prepareDelayMs = 100;
+        ClusterStatus before = cluster.getClusterStatus();
+        List<TopicStatus> expectedTopics = cluster.callAdmin(AdminService::listTopics);
+        SimulatedHost host = cluster.getHost("worker-1");
+        cluster.simulator.scheduleAction(
+                Duration.ofMillis(faultDelayMs), isKill ? host::killProcess : host::pauseProcess);
+        var request = new AdminRequest.SubmitJob("id", JobSpecs.createSpec("job", 6));
+        long startNs = cluster.simulator.getElapsedNs();
+
+        Runnable submit = () -> cluster.callAdmin(admin -> admin.submitJob(request));
+        assertRefused(submit, Kind.REFUSED_FOR_SLOTS, "needs 24 slots, but 20 are free");
+
+        assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs)).isLessThan(Duration.ofMillis(1500));
+        assertThat(cluster.callAdmin(AdminService::listJobs)).isEmpty();
+        assertThat(cluster.callAdmin(AdminService::listTopics)).isEqualTo(expectedTopics);
+        assertThat(cluster.getClusterStatus().shards()).hasSameSizeAs(before.shards());
+        assertRefused(
+                () -> cluster.callAdmin(admin -> admin.getTopicSchema(JobSpecs.INPUT_TOPIC)), Kind.NOT_FOUND, "schema");
+        if (isKill) {
+            cluster.addWorker(4);
+        } else {
+            host.resumeProcess();
+        }
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(20_000);
+        assertRefused(submit, Kind.REFUSED_FOR_SLOTS, "needs 24 slots");
+        assertThat(cluster.countRunningTasks()).isZero();
+        assertThat(cluster.submitJob("job", 6).parallelism()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusalWaitsNeitherForLogNodesNorForWorkersToFindANewLeader(boolean pausesLeader) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
+        cluster.runForMs(3000);
+        String oldLeaderId = cluster.consensus.getLeaderId();
+        if (pausesLeader) {
+            cluster.getLeaderHost().pauseProcess();
+            cluster.waitUntil(
+                    () -> cluster.consensus.getLeaderId() != null
+                            && !oldLeaderId.equals(cluster.consensus.getLeaderId()),
+                    5);
+        } else {
+            Stream.of("log-1", "log-2").forEach(id -> cluster.getHost(id).killProcess());
+            cluster.runForMs(3000);
+        }
+        long startNs = cluster.simulator.getElapsedNs();
+
+        assertRefused(() -> cluster.submitJob("job", 5), Kind.REFUSED_FOR_SLOTS, "needs 20 slots, but 16 are free");
+
+        assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs)).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void anotherCommandWithAUsedRequestIdIsRefused() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 1);
+        cluster.submitJob("job", 1);
+        cluster.submitJob("other", 1);
+        var request = new AdminRequest.ChangeJob("id", "job");
+        cluster.callAdmin(admin -> admin.suspendJob(request));
+        cluster.getLeaderHost().killProcess();
+
+        List<Function<AdminService, CompletableFuture<JobStatus>>> commands = List.of(
+                admin -> admin.cancelJob(request),
+                admin -> admin.suspendJob(new AdminRequest.ChangeJob("id", "other")),
+                admin -> admin.submitJob(new AdminRequest.SubmitJob("id", JobSpecs.createSpec("third", 1))));
+        commands.forEach(command -> assertRefused(() -> cluster.callAdmin(command), Kind.CONFLICT, "request_id=id"));
+
+        assertThat(cluster.callAdmin(admin -> admin.suspendJob(request)).state())
+                .isEqualTo(JobState.SUSPENDED);
+        assertThat(cluster.callAdmin(AdminService::listJobs))
+                .extracting(JobStatus::state)
+                .containsExactly(JobState.SUSPENDED, JobState.RUNNING);
     }
 
     @Test

@@ -93,8 +93,8 @@ class WorkerFailureTest {
         cluster.submitJob("second", 4);
         List<String> workerIds = cluster.getJob("first").workers();
         cluster.getHost(workerIds.get(0)).killProcess();
-        cluster.waitUntilRunning("first", job -> job.attempt() == 2 && job.parallelism() == 4, 1);
-        cluster.waitUntilRunning("second", job -> job.parallelism() == 3, 1);
+        cluster.waitUntilRunning("first", job -> job.attempt() == 2 && job.parallelism() == 3, 1);
+        cluster.waitUntilRunning("second", job -> job.attempt() == 1 && job.parallelism() == 4, 1);
 
         cluster.workers.keySet().stream()
                 .filter(id -> cluster.getHost(id).isRunning())

@@ -6,7 +6,10 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.RequestRecord;
+import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
@@ -45,7 +48,7 @@ final class JobOperations {
     }
 
     /** Admission: the topics, the job and all of its slots are one command. */
-    void submitJob(Transaction transaction, JobSpec spec) {
+    void submitJob(Transaction transaction, JobSpec spec, RequestRecord request) {
         Metadata metadata = transaction.getMetadata();
         Job existing = metadata.findJob(spec.name());
         if (existing != null && !existing.state().hasEnded()) {
@@ -53,10 +56,22 @@ final class JobOperations {
                     Kind.CONFLICT, "job name " + spec.name() + " is in use by a job that is " + existing.state());
         }
         long jobId = metadata.getNextJobId();
-        JobDefinition definition = JobDefinitions.defineJob(transaction, jobId, spec);
+        Topic input = metadata.findTopic(spec.source().topic());
+        JobDefinition definition;
+        try {
+            definition = JobDefinitions.defineJob(transaction, jobId, spec);
+        } catch (AdminException e) {
+            if (e.getError().kind() == Kind.UNAVAILABLE) {
+                // A refusal must not wait for log nodes.
+                requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
+            }
+            throw e;
+        }
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
         transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
         scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
+        transaction.addChange(
+                new Change.PutSubmission(new Submission(jobId, request, input != null && input.schema() == null)));
     }
 
     void updateJob(Transaction transaction, JobSpec update) {
@@ -147,6 +162,15 @@ final class JobOperations {
     private void requireFreeSlots(Metadata metadata, JobSpec spec, int neededSlots, String qualifier) {
         int freeSlots = pool.countFreeSlots(metadata);
         if (neededSlots > freeSlots) {
+            int possibleSlots = pool.countPossibleFreeSlots(metadata);
+            if (neededSlots > possibleSlots
+                    && membership.isIncomplete()
+                    && !metadata.getWorkers().isEmpty()) {
+                throw new AdminException(
+                        Kind.REFUSED_FOR_SLOTS,
+                        "job " + spec.name() + " needs " + qualifier + neededSlots + " slots, but " + possibleSlots
+                                + " are free, even with the workers that have not yet found the active coordinator");
+            }
             requireCompleteMembership();
             throw refuseForSlots(metadata, spec, qualifier + neededSlots, freeSlots);
         }

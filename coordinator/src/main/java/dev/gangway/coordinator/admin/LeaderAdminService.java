@@ -1,15 +1,21 @@
 package dev.gangway.coordinator.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.AdminEndpoint;
+import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -29,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,10 +46,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class LeaderAdminService implements AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderAdminService.class);
-    private static final int MAX_REQUEST_ID_LENGTH = 64;
     private static final long POLL_INTERVAL_MS = 20;
 
     private final MetadataStore store;
+    private final Membership membership;
     private final CoordinatorGroup coordinators;
     private final PendingResults pendingResults;
     private final JobOperations jobOperations;
@@ -60,6 +67,7 @@ public final class LeaderAdminService implements AdminService {
             MovePlanner movePlanner,
             CoordinatorGroup coordinators) {
         this.store = store;
+        this.membership = membership;
         this.coordinators = coordinators;
         pendingResults = new PendingResults(clock);
         jobOperations = new JobOperations(clock, membership, scheduler);
@@ -83,16 +91,50 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
         JobOperations.validateSpec(request.spec());
-        return executeRequest(
-                request,
-                transaction -> jobOperations.submitJob(transaction, request.spec()),
-                () -> findStartedJob(request.spec().name()));
+        RequestRecord record = acceptRequest(AdminEndpoint.SUBMIT_JOB, request);
+        Consumer<Transaction> decision = transaction -> jobOperations.submitJob(transaction, request.spec(), record);
+        CompletableFuture<JobStatus> result =
+                awaitRequest(record, () -> findSubmittedJob(request.spec().name()));
+        // A trial run refuses at once. An admission waits until it is known which idle workers are alive.
+        if (decideSubmission(record, decision, result) != null) {
+            membership.probeWorkers(() -> {
+                Transaction transaction = decideSubmission(record, decision, result);
+                if (transaction != null) {
+                    proposeRequest(transaction, record);
+                }
+            });
+        }
+        return result;
+    }
+
+    /**
+     * Returns the transaction that admits the job, or else null. A refusal is committed before the client gets it, so
+     * that neither a deposed leader nor a delayed copy of the request can contradict it.
+     */
+    private @Nullable Transaction decideSubmission(
+            RequestRecord record, Consumer<Transaction> decision, CompletableFuture<JobStatus> result) {
+        if (result.isDone() || store.getProposed().getRequests().findRequest(record.id()) != null) {
+            return null;
+        }
+        try {
+            Transaction transaction = buildTransaction(decision);
+            dataLossOperations.requireConfirmedMetadata();
+            return transaction;
+        } catch (AdminException e) {
+            if (e.getError().kind() == Kind.UNAVAILABLE) {
+                result.completeExceptionally(e);
+            } else {
+                proposeRequest(store.beginTransaction(), record.withRefusal(e.getError()));
+            }
+            return null;
+        }
     }
 
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
         JobOperations.validateSpec(request.spec());
         return executeRequest(
+                AdminEndpoint.UPDATE_JOB,
                 request,
                 transaction -> jobOperations.updateJob(transaction, request.spec()),
                 () -> Optional.of(describeJob(request.spec().name()))
@@ -102,6 +144,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
         return executeRequest(
+                AdminEndpoint.CANCEL_JOB,
                 request,
                 transaction -> jobOperations.cancelJob(transaction, request.name()),
                 () -> Optional.of(describeJob(request.name())));
@@ -110,6 +153,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
         return executeRequest(
+                AdminEndpoint.SUSPEND_JOB,
                 request,
                 transaction -> jobOperations.suspendJob(transaction, request.name()),
                 () -> Optional.of(describeJob(request.name())));
@@ -118,6 +162,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
         return executeRequest(
+                AdminEndpoint.RESUME_JOB,
                 request,
                 transaction -> jobOperations.resumeJob(transaction, request.name()),
                 () -> findStartedJob(request.name()));
@@ -138,6 +183,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
         return executeRequest(
+                AdminEndpoint.CREATE_TOPIC,
                 request,
                 transaction -> TopicOperations.createInputTopic(transaction, request),
                 () -> Optional.of(readTopic(request.name()))
@@ -147,6 +193,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
         return executeRequest(
+                AdminEndpoint.ALTER_TOPIC,
                 request,
                 transaction -> TopicOperations.alterTopic(transaction, request),
                 () -> Optional.of(readTopic(request.name())));
@@ -155,6 +202,7 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
         return executeRequest(
+                        AdminEndpoint.DELETE_TOPIC,
                         request,
                         transaction -> TopicOperations.deleteTopic(transaction, request.name()),
                         () -> Optional.of(request))
@@ -194,24 +242,30 @@ public final class LeaderAdminService implements AdminService {
             return CompletableFuture.completedFuture(status);
         }
         return changeNode(
-                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.DRAINED));
+                AdminEndpoint.DRAIN_NODE,
+                request,
+                transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.DRAINED));
     }
 
     @Override
     public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
         return changeNode(
-                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.ACTIVE));
+                AdminEndpoint.UNDRAIN_NODE,
+                request,
+                transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.ACTIVE));
     }
 
     @Override
     public CompletableFuture<NodeStatus> removeNode(AdminRequest.ChangeNode request) {
         return changeNode(
-                request, transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.REMOVED));
+                AdminEndpoint.REMOVE_NODE,
+                request,
+                transaction -> nodeOperations.changeMode(transaction, request.nodeId(), NodeMode.REMOVED));
     }
 
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
-        return changeNode(request, transaction -> {
+        return changeNode(AdminEndpoint.ABANDON_REPLICAS, request, transaction -> {
             nodeOperations.abandonReplicas(transaction, request.nodeId());
             dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
         });
@@ -220,43 +274,65 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request) {
         return executeRequest(
+                AdminEndpoint.ACCEPT_DATA_LOSS,
                 request,
                 dataLossOperations::acceptDataLoss,
                 () -> Optional.ofNullable(store.getCommitted().getLossRecords().getLastReport()));
     }
 
-    private CompletableFuture<NodeStatus> changeNode(AdminRequest.ChangeNode request, Consumer<Transaction> decision) {
+    private CompletableFuture<NodeStatus> changeNode(
+            AdminEndpoint command, AdminRequest.ChangeNode request, Consumer<Transaction> decision) {
         if (request.nodeId() == null) {
             throw new AdminException(Kind.INVALID, "node_id is missing");
         }
-        return executeRequest(request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
+        return executeRequest(
+                command, request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
     }
 
     /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
     private <T> CompletableFuture<T> executeRequest(
-            AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
-        String requestId = request.requestId();
-        if (requestId == null || requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
-            throw new AdminException(
-                    Kind.INVALID, "request_id must have 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+            AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
+        RequestRecord record = acceptRequest(command, request);
+        if (!RequestDigests.checkRetry(store.getProposed(), record)) {
+            Transaction transaction = buildTransaction(decision);
+            if (command != AdminEndpoint.ACCEPT_DATA_LOSS
+                    && transaction.getChanges().stream().anyMatch(this::allocatesIds)) {
+                dataLossOperations.requireConfirmedMetadata();
+            }
+            proposeRequest(transaction, record);
         }
-        if (!(request instanceof AdminRequest.AcceptDataLoss)) {
+        return awaitRequest(record, result);
+    }
+
+    private RequestRecord acceptRequest(AdminEndpoint command, AdminRequest request) {
+        RequestRecord record = RequestDigests.createRecord(command, request);
+        if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
             dataLossOperations.requireCurrentMetadata();
         }
         if (store.isBacklogged() || pendingResults.isFull()) {
             throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
         }
-        if (!store.getProposed().hasRequest(requestId)) {
-            Transaction transaction = buildTransaction(decision);
-            if (transaction.getChanges().stream().anyMatch(this::allocatesIds)
-                    && !(request instanceof AdminRequest.AcceptDataLoss)) {
-                dataLossOperations.requireConfirmedMetadata();
+        return record;
+    }
+
+    private void proposeRequest(Transaction transaction, RequestRecord record) {
+        transaction.addChange(new Change.PutRequest(record));
+        store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
+    }
+
+    private <T> CompletableFuture<T> awaitRequest(RequestRecord record, Supplier<Optional<T>> result) {
+        return pendingResults.awaitResult(() -> {
+            if (!RequestDigests.checkRetry(store.getCommitted(), record)) {
+                return Optional.empty();
             }
-            transaction.addChange(new Change.RecordRequest(requestId));
-            store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
-        }
-        return pendingResults.awaitResult(
-                () -> store.getCommitted().hasRequest(requestId) ? result.get() : Optional.empty());
+            AdminError refusal = requireNonNull(
+                            store.getCommitted().getRequests().findRequest(record.id()))
+                    .refusal();
+            if (refusal != null) {
+                throw new AdminException(refusal);
+            }
+            return result.get();
+        });
     }
 
     /** Whether {@code change} would give a node an id that lost metadata may have used. */
@@ -278,6 +354,16 @@ public final class LeaderAdminService implements AdminService {
             LOG.error("An administrative command failed unexpectedly", e);
             throw new AdminException(Kind.INVALID, "the coordinator cannot process the command: " + e);
         }
+    }
+
+    /** A job that has committed was submitted successfully, whatever has happened to it since. */
+    private Optional<JobStatus> findSubmittedJob(String name) {
+        Job job = JobOperations.requireJob(store.getCommitted(), name);
+        if (store.getCommitted().getRequests().findSubmission(job.id()) != null) {
+            return Optional.empty();
+        }
+        JobStatus status = jobReader.describeJob(job);
+        return status.committedEpoch() > 0 ? Optional.of(status) : findStartedJob(name);
     }
 
     private Optional<JobStatus> findStartedJob(String name) {

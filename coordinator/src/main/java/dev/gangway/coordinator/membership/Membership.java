@@ -53,6 +53,7 @@ public final class Membership {
     private final Exclusions exclusions;
     private final DelayMonitor delays;
     private final HostVerifier hostVerifier;
+    private final WorkerProbes workerProbes;
     private final AwaitedNodes awaited;
     private final IsolationDetector isolation;
     private final LogWitnesses witnesses;
@@ -75,6 +76,7 @@ public final class Membership {
             declareLost(lost, "did not answer after another worker of its host was lost");
             listener.onHostVerified();
         });
+        workerProbes = new WorkerProbes(clock, lost -> declareLost(lost, "did not answer before an admission"));
         awaited = new AwaitedNodes(clock, store.getCommitted());
         isolation = new IsolationDetector(clock, listener::onIsolation);
         witnesses = new LogWitnesses(clock, store);
@@ -146,6 +148,11 @@ public final class Membership {
     /** The longest current silence timeout, which grows on overloaded hosts. */
     public long getTimeoutMs() {
         return detector.getLongestTimeoutMs();
+    }
+
+    /** Runs {@code onCompletion} when every live worker has answered a probe or is lost; never if the term ends first. */
+    public void probeWorkers(Runnable onCompletion) {
+        workerProbes.probeWorkers(workers.values(), onCompletion);
     }
 
     public void excludeWorkers(String host, Exclusions.Fault fault, String cause) {
@@ -238,6 +245,7 @@ public final class Membership {
         workers.remove(session.getNodeId());
         logNodes.remove(session.getNodeId());
         hostVerifier.removeSession(session);
+        workerProbes.removeSession(session);
     }
 
     private void handleMessage(Session session, NodeMessage message) {
@@ -254,6 +262,7 @@ public final class Membership {
         if (message instanceof NodeMessage.ProbeReply reply) {
             session.recordProbeReply(liveness.lastReceivedMs, clock.getNanoTime() - reply.timeNs());
             hostVerifier.handleReply(session, reply.timeNs());
+            workerProbes.handleReply(session, reply.timeNs());
             return;
         }
         if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
@@ -315,6 +324,7 @@ public final class Membership {
             declareFailures(silent, overdue);
         }
         hostVerifier.checkTimeouts();
+        workerProbes.checkTimeouts();
     }
 
     private void declareFailures(List<Session> silent, List<String> overdue) {

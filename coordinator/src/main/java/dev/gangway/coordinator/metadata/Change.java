@@ -239,11 +239,26 @@ public sealed interface Change {
         }
     }
 
-    /** Makes a retry of the administrative request a no-op. */
+    /** Makes a retry of the administrative request a no-op with the same answer. */
+    record PutRequest(RequestRecord request) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getRequests().putRequest(request);
+        }
+    }
+
+    record PutSubmission(Submission submission) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.getRequests().putSubmission(submission);
+        }
+    }
+
+    /** The form of {@link PutRequest} up to version 2. */
     record RecordRequest(String requestId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.recordRequest(requestId);
+            metadata.getRequests().putRequest(new RequestRecord(requestId, null, null));
         }
     }
 }

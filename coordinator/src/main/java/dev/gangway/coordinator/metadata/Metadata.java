@@ -9,7 +9,6 @@ import dev.gangway.protocol.control.GroupMembership;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * immutable, and every collection iterates in key order.
  */
 public final class Metadata {
-    private static final int MAX_REQUEST_IDS = 1024;
-
     private final Map<String, WorkerRecord> workers = new TreeMap<>();
     private final Map<String, LogNodeRecord> logNodes = new TreeMap<>();
     private final Map<Integer, ShardInfo> shards = new TreeMap<>();
@@ -32,7 +29,7 @@ public final class Metadata {
     private final Map<String, GroupOffsets> consumerGroups = new TreeMap<>();
     private final GroupMemberships groupMemberships = new GroupMemberships();
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
-    private final Set<String> requestIds = new LinkedHashSet<>();
+    private final RequestRecords requests = new RequestRecords();
     private final LossRecords lossRecords = new LossRecords();
     private @Nullable String clusterId;
     private long lastCommandId;
@@ -53,7 +50,7 @@ public final class Metadata {
         snapshot.jobs().forEach(this::putJob);
         snapshot.consumerGroups().forEach(group -> consumerGroups.put(group.name(), group));
         snapshot.groupMemberships().forEach(this::putGroupMembership);
-        requestIds.addAll(snapshot.requestIds());
+        requests.restoreFrom(snapshot.requests());
         snapshot.exclusions().forEach(this::putExclusion);
         if (snapshot.lossRecords() != null) {
             lossRecords.restoreFrom(snapshot.lossRecords());
@@ -85,7 +82,7 @@ public final class Metadata {
                 List.copyOf(jobs.values()),
                 List.copyOf(consumerGroups.values()),
                 groupMemberships.toSnapshot(),
-                List.copyOf(requestIds),
+                requests.toStored(),
                 List.copyOf(exclusions.values()),
                 lossRecords.toStored());
     }
@@ -238,8 +235,8 @@ public final class Metadata {
         return groupMemberships.findMembership(name);
     }
 
-    public boolean hasRequest(String requestId) {
-        return requestIds.contains(requestId);
+    public RequestRecords getRequests() {
+        return requests;
     }
 
     /** The slots that tasks hold on each worker that has any. */
@@ -338,11 +335,13 @@ public final class Metadata {
 
     void putJob(Job job) {
         jobs.put(job.id(), job);
+        requests.handleJobChange(job);
         lastJobId = Math.max(lastJobId, job.id());
     }
 
     void deleteJob(long jobId) {
         jobs.remove(jobId);
+        requests.handleJobDeletion(jobId);
     }
 
     long allocateAttempt() {
@@ -362,12 +361,5 @@ public final class Metadata {
 
     void putGroupMembership(String name, GroupMembership membership) {
         groupMemberships.putMembership(name, membership);
-    }
-
-    void recordRequest(String requestId) {
-        requestIds.add(requestId);
-        if (requestIds.size() > MAX_REQUEST_IDS) {
-            requestIds.remove(requestIds.iterator().next());
-        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
@@ -13,6 +14,12 @@ final class MetadataUpgrade {
         }
         if (version < 3 && type == Snapshot.class) {
             record.putNull("lossRecords");
+            ObjectNode stored = record.putObject("requests");
+            stored.putArray("submissions");
+            ArrayNode requests = stored.putArray("requests");
+            for (JsonNode id : record.remove("requestIds")) {
+                requests.addObject().put("id", id.asText()).putNull("digest").putNull("refusal");
+            }
         }
         if (version < 3) {
             for (JsonNode shard : record.findParents("foundingIncarnations")) {

@@ -23,6 +23,6 @@ record Snapshot(
         List<Job> jobs,
         List<GroupOffsets> consumerGroups,
         Map<String, GroupMembership> groupMemberships,
-        List<String> requestIds,
+        RequestRecords.Stored requests,
         List<ExclusionRecord> exclusions,
         LossRecords.@Nullable Stored lossRecords) {}

@@ -5,13 +5,35 @@ import dev.gangway.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
-/** Divides slots among jobs: in submission order, minimums first. A job gets a complete group or nothing. */
+/**
+ * Divides slots among jobs, each of which gets a complete group or nothing. In submission order it grants the minimums,
+ * then the current parallelism of the jobs that need no restart, and then the rest. So only a minimum takes slots from
+ * such a job.
+ */
 public final class SlotAllocator {
     private SlotAllocator() {}
 
-    /** Returns the parallelism, possibly 0, of each job that needs slots, by job id. */
-    public static Map<Long, Integer> allocateSlots(Collection<Job> jobs, int slotCount) {
+    /**
+     * Returns the parallelism, possibly 0, of each job that needs slots, by job id.
+     *
+     * @param intactParallelisms the current parallelism of each job that has all of its workers, by job id
+     */
+    public static Map<Long, Integer> allocateSlots(
+            Collection<Job> jobs, int slotCount, Map<Long, Integer> intactParallelisms) {
+        Map<Long, Integer> retained = new TreeMap<>(intactParallelisms);
+        while (true) {
+            Map<Long, Integer> parallelisms = allocateOnce(jobs, slotCount, retained);
+            // A job that must shrink restarts anyway, and then has no claim before earlier jobs.
+            if (!retained.entrySet()
+                    .removeIf(entry -> parallelisms.getOrDefault(entry.getKey(), 0) < entry.getValue())) {
+                return parallelisms;
+            }
+        }
+    }
+
+    private static Map<Long, Integer> allocateOnce(Collection<Job> jobs, int slotCount, Map<Long, Integer> retained) {
         Map<Long, Integer> parallelisms = new TreeMap<>();
         int freeSlots = slotCount;
         for (Job job : jobs) {
@@ -22,16 +44,25 @@ public final class SlotAllocator {
                 freeSlots -= fits ? minimumSlots : 0;
             }
         }
+        freeSlots = raiseParallelisms(jobs, parallelisms, freeSlots, job -> retained.getOrDefault(job.id(), 0));
+        raiseParallelisms(jobs, parallelisms, freeSlots, job -> job.spec().parallelism());
+        return parallelisms;
+    }
+
+    /** Raises each job that has slots towards its {@code target} parallelism. Returns the slots that remain free. */
+    private static int raiseParallelisms(
+            Collection<Job> jobs, Map<Long, Integer> parallelisms, int slotCount, ToIntFunction<Job> target) {
+        int freeSlots = slotCount;
         for (Job job : jobs) {
-            int minimum = parallelisms.getOrDefault(job.id(), 0);
-            if (minimum > 0) {
-                int stageCount = job.spec().countStages();
-                int extra = Math.min(job.spec().parallelism() - minimum, freeSlots / stageCount);
-                parallelisms.put(job.id(), minimum + extra);
+            int current = parallelisms.getOrDefault(job.id(), 0);
+            int stageCount = job.spec().countStages();
+            int extra = Math.min(target.applyAsInt(job) - current, freeSlots / stageCount);
+            if (current > 0 && extra > 0) {
+                parallelisms.put(job.id(), current + extra);
                 freeSlots -= extra * stageCount;
             }
         }
-        return parallelisms;
+        return freeSlots;
     }
 
     /** The slots that the jobs need to run at their full parallelism. */

@@ -3,8 +3,10 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +39,27 @@ public final class JobTransitions {
             stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, cause);
         } else {
             stopJob(transaction, job, job.state(), job.attempt().reason());
+        }
+    }
+
+    /** Cancels a job that has never committed, and deletes what its admission created, apart from the job's record. */
+    static void withdrawJob(Transaction transaction, Submission submission, AdminError refusal) {
+        Metadata metadata = transaction.getMetadata();
+        Job job = metadata.getJob(submission.jobId());
+        transaction.addChange(new Change.PutSubmission(
+                new Submission(job.id(), submission.request().withRefusal(refusal), submission.setsInputSchema())));
+        stopJob(transaction, job, JobState.CANCELED, refusal.message());
+        List.copyOf(metadata.getTopics()).stream()
+                .filter(topic -> topic.jobId() == job.id())
+                .forEach(topic -> transaction.addChange(
+                        new Change.DeleteTopic(topic.info().id())));
+        int inputTopicId = job.definition().inputTopicId();
+        if (submission.setsInputSchema()
+                && metadata.getJobs().stream()
+                        .noneMatch(other ->
+                                other.id() != job.id() && other.definition().inputTopicId() == inputTopicId)) {
+            transaction.addChange(new Change.PutTopic(
+                    new Topic(metadata.getTopic(inputTopicId).info(), 0, null)));
         }
     }
 

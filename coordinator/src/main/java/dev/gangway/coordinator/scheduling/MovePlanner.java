@@ -22,6 +22,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,9 @@ public final class MovePlanner {
     private final JobExecutor executor;
     private final WorkerPool pool;
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
+    /** Attempts that were balanced, and that only an added worker gives a reason to balance again. */
+    private final Set<Long> balancedAttempts = new HashSet<>();
+
     private long preloadStartMs;
     private @Nullable PlanInput plannedInput;
     private Map<Long, TaskGroup> plannedTargets = Map.of();
@@ -147,16 +151,35 @@ public final class MovePlanner {
      */
     private Map<Long, TaskGroup> findTargets(Metadata metadata, PlanInput input) {
         if (!input.equals(plannedInput)) {
+            if (plannedInput == null || !plannedInput.workers().containsAll(input.workers())) {
+                balancedAttempts.clear();
+            }
             plannedInput = input;
-            plannedTargets = GroupPlanner.planGroups(
-                    input.workers(), metadata.getJobs(), input.allocation(), GroupPlanner.Goal.BALANCE);
+            Map<Long, Integer> movable = new TreeMap<>(input.allocation());
+            movable.keySet().removeIf(jobId -> isSettled(metadata.getJob(jobId), input));
+            plannedTargets =
+                    GroupPlanner.planGroups(input.workers(), metadata.getJobs(), movable, GroupPlanner.Goal.BALANCE);
             plannedTargets
                     .entrySet()
                     .removeIf(entry -> entry.getValue()
                             .hasSamePlacement(requireNonNull(
                                     metadata.getJob(entry.getKey()).findActiveGroup())));
+            balancedAttempts.clear();
+            input.allocation().keySet().stream()
+                    .filter(jobId -> !plannedTargets.containsKey(jobId))
+                    .forEach(jobId -> balancedAttempts.add(
+                            metadata.getJob(jobId).attempt().number()));
         }
         return plannedTargets;
+    }
+
+    /** Such a job stays where it is, so that the failure of another job's worker does not restart it. */
+    private boolean isSettled(Job job, PlanInput input) {
+        TaskGroup group = job.findActiveGroup();
+        return group != null
+                && balancedAttempts.contains(job.attempt().number())
+                && group.parallelism() == input.allocation().getOrDefault(job.id(), 0)
+                && findUnusableWorker(group, input.workers()) == null;
     }
 
     private boolean isSteady(Job job) {

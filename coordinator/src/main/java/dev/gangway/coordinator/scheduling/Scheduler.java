@@ -9,10 +9,13 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.placement.GroupPlanner;
+import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.Watermarks;
@@ -65,6 +68,7 @@ public final class Scheduler {
 
     /** Proposes whatever is due. */
     public void scheduleJobs() {
+        deleteWithdrawnJobs();
         stopCompletedJobs();
         Metadata metadata = store.getProposed();
         Map<Long, Trigger> triggers = new TreeMap<>();
@@ -91,8 +95,51 @@ public final class Scheduler {
                 triggers.put(job.id(), new Trigger(null, "slots became available", false));
             }
         }
-        if (!triggers.isEmpty()) {
+        if (withdrawShrunkSubmission(allocation, triggers)) {
+            scheduleJobs();
+        } else if (!triggers.isEmpty()) {
             store.proposeChanges(reassignSlots(metadata, workers, triggers, GroupPlanner.Goal.FAST_RESTORE));
+        }
+    }
+
+    /** Withdraws the newest submission that would get fewer than all of its slots. Returns whether there was one. */
+    private boolean withdrawShrunkSubmission(Map<Long, Integer> allocation, Map<Long, Trigger> triggers) {
+        Metadata metadata = store.getProposed();
+        Submission shrunk = null;
+        for (Submission submission : metadata.getRequests().listSubmissions()) {
+            int parallelism = metadata.getJob(submission.jobId()).spec().parallelism();
+            shrunk = allocation.getOrDefault(submission.jobId(), parallelism) < parallelism ? submission : shrunk;
+        }
+        if (shrunk == null) {
+            return false;
+        }
+        Job job = metadata.getJob(shrunk.jobId());
+        int neededSlots = SlotAllocator.countFullSlots(job.spec());
+        int freeSlots = WorkerSlots.countSlots(pool.listPreferredWorkers(metadata))
+                - (SlotAllocator.countNeededSlots(metadata.getJobs()) - neededSlots);
+        Trigger trigger = triggers.get(job.id());
+        withdrawJob(
+                shrunk,
+                AdminError.Kind.REFUSED_FOR_SLOTS,
+                "job " + job.spec().name() + " needs " + neededSlots + " slots, but " + Math.max(0, freeSlots)
+                        + " are free after a failure during its start"
+                        + (trigger == null ? "" : ": " + trigger.cause()));
+        return true;
+    }
+
+    private void withdrawJob(Submission submission, AdminError.Kind kind, String message) {
+        LOG.info("Withdrawing a submission: {}", message);
+        Transaction transaction = store.beginTransaction();
+        JobTransitions.withdrawJob(transaction, submission, new AdminError(kind, message, null));
+        store.proposeChanges(transaction.getChanges(), this::deleteWithdrawnJobs);
+    }
+
+    /** This is a command of its own, because a job's execution ends only when its cancellation is committed. */
+    private void deleteWithdrawnJobs() {
+        for (Submission submission : store.getCommitted().getRequests().listSubmissions()) {
+            if (submission.request().refusal() != null && store.getProposed().findJob(submission.jobId()) != null) {
+                store.proposeChanges(List.of(new Change.DeleteJob(submission.jobId())));
+            }
         }
     }
 
@@ -102,7 +149,16 @@ public final class Scheduler {
             if (!job.state().hasEnded() && job.progress().visibleWatermark() == Watermarks.MAX) {
                 stopJob(job, JobState.FINISHED, "all input is processed");
             } else if (failure != null && failure.fatal()) {
-                stopJob(job, JobState.FAILED, failure.cause());
+                Submission submission = store.getProposed().getRequests().findSubmission(job.id());
+                if (submission == null) {
+                    stopJob(job, JobState.FAILED, failure.cause());
+                } else {
+                    withdrawJob(
+                            submission,
+                            AdminError.Kind.JOB_FAILED,
+                            "job " + job.spec().name() + " failed during its start, and was removed: "
+                                    + failure.cause());
+                }
             }
         }
     }

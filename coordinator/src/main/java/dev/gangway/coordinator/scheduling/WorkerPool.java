@@ -3,8 +3,10 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
+import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
@@ -13,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides which live workers may have tasks. */
@@ -33,6 +38,15 @@ public final class WorkerPool {
     /** What a new job can get: the slots that no earlier job needs. */
     public int countFreeSlots(Metadata metadata) {
         int slotCount = WorkerSlots.countSlots(listPreferredWorkers(metadata));
+        return Math.max(0, slotCount - SlotAllocator.countNeededSlots(metadata.getJobs()));
+    }
+
+    /** The most that {@link #countFreeSlots} can become when every known worker has registered with a new leader. */
+    public int countPossibleFreeSlots(Metadata metadata) {
+        int slotCount = metadata.getWorkers().stream()
+                .filter(worker -> worker.mode() == NodeMode.ACTIVE)
+                .mapToInt(WorkerRecord::slotCount)
+                .sum();
         return Math.max(0, slotCount - SlotAllocator.countNeededSlots(metadata.getJobs()));
     }
 
@@ -68,7 +82,20 @@ public final class WorkerPool {
     }
 
     static Map<Long, Integer> allocateSlots(Metadata metadata, List<WorkerSlots> workers) {
-        return SlotAllocator.allocateSlots(metadata.getJobs(), WorkerSlots.countSlots(workers));
+        Map<String, Long> incarnations =
+                workers.stream().collect(Collectors.toMap(WorkerSlots::id, WorkerSlots::incarnation));
+        Map<Long, Integer> intactParallelisms = new TreeMap<>();
+        for (Job job : metadata.getJobs()) {
+            TaskGroup group = job.findActiveGroup();
+            if (group != null
+                    && group.members().stream()
+                            .allMatch(member ->
+                                    Objects.equals(incarnations.get(member.workerId()), member.incarnation()))) {
+                intactParallelisms.put(
+                        job.id(), Math.min(group.parallelism(), job.spec().parallelism()));
+            }
+        }
+        return SlotAllocator.allocateSlots(metadata.getJobs(), WorkerSlots.countSlots(workers), intactParallelisms);
     }
 
     private static boolean runsSameJobs(Map<Long, Integer> allocation, Map<Long, Integer> best) {

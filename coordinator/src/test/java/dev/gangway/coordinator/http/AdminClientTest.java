@@ -124,6 +124,19 @@ class AdminClientTest {
     }
 
     @Test
+    void commandThatMayHaveBeenAppliedSaysSo() {
+        leader.interceptor = call -> {
+            leader.leading = false;
+            return CompletableFuture.failedFuture(new AdminException(AdminError.Kind.NOT_LEADER, "deposed"));
+        };
+        AdminClient shortTimeoutClient = new AdminClient(List.of(leader.address), Duration.ofSeconds(2), null);
+
+        assertThatThrownBy(() -> shortTimeoutClient.cancelJob(CHANGE_JOB)).hasMessageContaining("outcome is unknown");
+        assertThatThrownBy(() -> shortTimeoutClient.cancelJob(CHANGE_JOB))
+                .hasMessageStartingWith("no active coordinator");
+    }
+
+    @Test
     void coordinatorThatNeverAnswersIsSkipped() throws IOException {
         try (ServerSocket paused =
                 new ServerSocket(TestPorts.allocateAddress().port(), 8, InetAddress.getLoopbackAddress())) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking client of the HTTP API, with the commands of {@link AdminService}. It finds the active coordinator and
- * repeats a request, with its request id, through a failover. Every failure is an {@link AdminException}; after {@code
- * UNAVAILABLE} a change may or may not have been applied. Thread-safe.
+ * repeats a request, with its request id, through a failover. Every failure is an {@link AdminException}; if a change may
+ * or may not have been applied, it is {@code UNAVAILABLE} and says that the outcome is unknown. Thread-safe.
  */
 public final class AdminClient {
     public static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(15);
@@ -181,17 +181,42 @@ public final class AdminClient {
     }
 
     private <T> T callLeader(AdminEndpoint endpoint, Object argument, Class<T> responseType) {
+        Address firstLeader = findLeader();
+        try {
+            return repeatRequest(firstLeader, endpoint, argument, responseType);
+        } catch (AdminException e) {
+            if (endpoint.isCommand() && isRetriable(e)) {
+                throw new AdminException(
+                        AdminError.Kind.UNAVAILABLE,
+                        "the outcome is unknown, so check the status before you repeat the command: " + e.getMessage());
+            }
+            throw e;
+        }
+    }
+
+    private Address findLeader() {
+        try {
+            return locator.findLeader(leaderTimeout.toMillis());
+        } catch (InterruptedException e) {
+            throw restoreInterrupt();
+        }
+    }
+
+    private static boolean isRetriable(AdminException failure) {
+        AdminError.Kind kind = failure.getError().kind();
+        return kind == AdminError.Kind.NOT_LEADER || kind == AdminError.Kind.UNAVAILABLE;
+    }
+
+    private <T> T repeatRequest(Address firstLeader, AdminEndpoint endpoint, Object argument, Class<T> responseType) {
         long startNs = System.nanoTime();
         try {
-            while (true) {
-                Address leader = locator.findLeader(leaderTimeout.toMillis());
+            for (Address leader = firstLeader; ; leader = findLeader()) {
                 try {
                     return transport.sendRequest(leader, endpoint, argument, responseType, ATTEMPT_TIMEOUT_MS);
                 } catch (AdminException e) {
                     AdminError.Kind kind = e.getError().kind();
                     Duration timeout = kind == AdminError.Kind.NOT_LEADER ? COMMAND_TIMEOUT : leaderTimeout;
-                    boolean retriable = kind == AdminError.Kind.NOT_LEADER || kind == AdminError.Kind.UNAVAILABLE;
-                    if (!retriable || hasElapsed(startNs, timeout)) {
+                    if (!isRetriable(e) || hasElapsed(startNs, timeout)) {
                         throw e;
                     }
                 } catch (IOException e) {

@@ -20,7 +20,7 @@ public record AdminError(
         NOT_FOUND,
         /** The message names the needed and the free slots. */
         REFUSED_FOR_SLOTS,
-        /** The job was admitted, but stopped before it committed an epoch. */
+        /** The job stopped before it committed an epoch. */
         JOB_FAILED,
         /** Repeat the command later. */
         UNAVAILABLE

@@ -9,16 +9,18 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Only the leader answers; a follower fails every command with {@code NOT_LEADER}. After {@code NOT_LEADER} or
  * {@code UNAVAILABLE} a change may or may not have been applied. Repeat the command with the same request id: a change
- * that was applied is then not applied again, and succeeds. A request id is any unique text of up to 64 characters.
+ * that was applied is then not applied again, and succeeds. A request id is any unique text of up to 64 characters;
+ * another command with a used one fails with {@code CONFLICT}.
  */
 public interface AdminService {
     CompletableFuture<ClusterStatus> getClusterStatus();
 
     /**
      * Reserves all slots and creates the output topics in one step. Completes after the job's first commit. Fails with
-     * {@code REFUSED_FOR_SLOTS} at once, leaving nothing behind; with {@code CONFLICT} if the name or an output topic
-     * is in use; with {@code INVALID} if the input topic does not exist; and with {@code JOB_FAILED} if the job fails,
-     * is canceled or loses its slots before the first commit.
+     * {@code REFUSED_FOR_SLOTS} if the job cannot start at its full parallelism; with {@code CONFLICT} if the name or an
+     * output topic is in use; with {@code INVALID} if the input topic does not exist; and with {@code JOB_FAILED} if the
+     * job fails before the first commit. None of these leaves anything behind. {@code JOB_FAILED} also reports a job
+     * that the operator has stopped before then.
      */
     CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request);
 
