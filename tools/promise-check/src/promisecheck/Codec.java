@@ -108,7 +108,7 @@ record Codec(Workload workload) {
                                 .put(valid)
                                 .put(valid)
                                 .array();
-                    case 3 -> workload.isJson() ? replaceWithInvalidUtf8(valid, event.account()) : null;
+                    case 3 -> replaceWithInvalidUtf8(valid, event.account());
                     default -> {
                         if (hasTextId) {
                             yield createEvent("", eventTime, random).value();
@@ -156,6 +156,7 @@ record Codec(Workload workload) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(output, null);
         try {
+            // No byte of the serial is an ASCII digit or letter, so replaceWithInvalidUtf8 finds the account.
             encoder.writeLong(random.nextInt(1 << 20) | 1L << 27);
             encoder.writeIndex(account == null ? 0 : 1);
             if (account != null) {

@@ -41,7 +41,10 @@ class WorkerFaultTest {
         assertThat(job.verifyOutput().exceptionCounts()).isEmpty();
     }
 
-    /** The coordinator's pause leaves the last epochs in the log and in every worker's state, but uncommitted. */
+    /**
+     * The log's pause leaves the last epochs in every worker's state, and their output on its way. The killed worker
+     * never reports them as prepared, so they cannot commit.
+     */
     @Test
     void uncommittedOutputIsDiscardedAndSurvivorsUndoItsIds() throws Exception {
         int idCount = 10_000;
@@ -53,10 +56,10 @@ class WorkerFaultTest {
                 .toArray(Event[]::new);
         job.sendEvents(events);
         Waiting.sleepUntil(startMs + 1000);
-        cluster.sendSignal("STOP", "coordinator-0");
+        cluster.sendSignal("STOP", "log-0");
         Thread.sleep(200);
         cluster.killNode("worker-1");
-        cluster.sendSignal("CONT", "coordinator-0");
+        cluster.sendSignal("CONT", "log-0");
         job.sendEvents(
                 IntStream.range(0, 100).mapToObj(index -> events[100 * index]).toArray(Event[]::new));
 
@@ -64,6 +67,8 @@ class WorkerFaultTest {
                         .path("attempt")
                         .asInt())
                 .isGreaterThan(1);
+        assertThat(cluster.readLogs().values())
+                .anyMatch(log -> log.contains("Undoing uncommitted state of job=uncommitted"));
         job.verifyOutput();
         for (String isolationLevel : List.of("read_uncommitted", "read_committed")) {
             assertThat(cluster.getClients().readTopics(List.of(job.getTopic(UNIQUE)), isolationLevel))

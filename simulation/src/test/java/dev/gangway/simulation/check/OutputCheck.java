@@ -44,7 +44,7 @@ public final class OutputCheck {
         }
         if (status.stages().stream()
                 .anyMatch(stage -> JobShapes.getAddedTopic(spec).equals(stage.outputTopic()))) {
-            checkAddedWindow();
+            checkAddedWindow(visibility.getStageStartMs(JobShapes.getAddedTopic(spec)));
         }
     }
 
@@ -76,14 +76,17 @@ public final class OutputCheck {
     }
 
     /** A stage that an update added as a copy of the first one has exactly that one's rows from some window on. */
-    private void checkAddedWindow() {
+    private void checkAddedWindow(long stageStartMs) {
         String originalTopic = job.windows().get(0).outputTopic();
         RecordDecoder decoder = job.createTimeDecoder(originalTopic);
         List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec));
+        // Every window that begins after the stage is due, so a stage that emits nothing fails.
+        long lastAllowedStartMs = Math.min(stageStartMs, Recount.END_MS)
+                + JobShapes.MAX_WINDOW_MS
+                + job.windows().get(0).slideMs();
         long firstWindowEnd = addedRows.stream()
                 .mapToLong(row -> RowTimes.readWindowEnd(decoder, row))
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .reduce(lastAllowedStartMs, Math::min);
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
                 .filter(row -> RowTimes.readWindowEnd(decoder, row) >= firstWindowEnd)
                 .toList();

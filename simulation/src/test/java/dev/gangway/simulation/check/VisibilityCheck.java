@@ -28,13 +28,26 @@ public final class VisibilityCheck {
     private final SimulatedCluster cluster;
     private final List<Observation> observations = new ArrayList<>();
 
+    private final Map<String, Long> stageStartsMs = new TreeMap<>();
+
     private record Observation(String topic, int partition, long endOffset, long watermark) {}
 
     public VisibilityCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
+    /** Returns when a status first showed a running stage that writes {@code topic}, or {@code Long.MAX_VALUE}. */
+    long getStageStartMs(String topic) {
+        return stageStartsMs.getOrDefault(topic, Long.MAX_VALUE);
+    }
+
     public void observeStatus(JobStatus job) {
+        for (JobStatus.Stage stage : job.stages()) {
+            if (job.runningTasks() > 0 && stage.outputTopic() != null) {
+                stageStartsMs.putIfAbsent(
+                        stage.outputTopic(), cluster.getSimulator().getCurrentTimeMs());
+            }
+        }
         for (TopicInfo topic : cluster.refreshTopology().topics()) {
             if (topic.kind() == TopicKind.OUTPUT && topic.name().startsWith(job.name())) {
                 for (int partition = 0; partition < topic.partitionCount(); partition++) {

@@ -137,6 +137,10 @@ public abstract class KeyGroupReplica {
         return true;
     }
 
+    boolean isAhead(long watermark) {
+        return appliedThrough > watermark;
+    }
+
     private void resetVersion(long watermark, long position, long attempt) {
         undoState(watermark, position);
         appliedThrough = watermark;

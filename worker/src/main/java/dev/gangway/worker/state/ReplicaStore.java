@@ -10,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicas of one job on one data loop: those that the current attempt owns, and copies of others. They stay valid
  * through a job update, which never changes a stage or reuses its id.
  */
 public final class ReplicaStore {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
+
     private final Map<KeyGroupId, KeyGroupReplica> replicas = new LinkedHashMap<>();
     private final MemoryAccount memory;
     private Set<KeyGroupId> ownedIds = new HashSet<>();
@@ -32,6 +36,13 @@ public final class ReplicaStore {
 
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions());
+        if (replicas.values().stream()
+                .anyMatch(replica -> replica.isAhead(deployment.base().watermark()))) {
+            LOG.info(
+                    "Undoing uncommitted state of job={} for attempt={}",
+                    deployment.spec().name(),
+                    deployment.attempt());
+        }
         List<KeyGroupReplica> owned = new ArrayList<>();
         for (Deployment.Stage stage : deployment.stages()) {
             for (int keyGroup = 0; keyGroup < stage.keyGroupOwners().length; keyGroup++) {
