@@ -273,6 +273,8 @@ class DamageTest {
             getDisk(nodeId).eraseFiles();
             cluster.getHost(nodeId).restartProcess();
         }
+        // The cut link would otherwise deliver the entries that were in flight.
+        cluster.getSimulator().getNetwork().resetConnections(cluster.getHost("log2"));
         cluster.getSimulator().getNetwork().healAllLinks();
 
         assertThat(assertShardWaits(Wait.EMPTY_MAJORITY).detail())
