@@ -203,9 +203,11 @@ final class ClusterSimulation {
 
     private void awaitReplication() {
         awaitStatus(
-                "every shard is fully replicated",
+                "every shard is fully replicated, and every removal has ended",
                 current -> current.cluster().underReplicatedShardCount() == 0
-                        && current.cluster().unavailableShardCount() == 0,
+                        && current.cluster().unavailableShardCount() == 0
+                        && current.cluster().nodes().stream()
+                                .allMatch(node -> node.state() != NodeStatus.State.REMOVED || node.safeToStop()),
                 RECOVERY_TIMEOUT);
     }
 

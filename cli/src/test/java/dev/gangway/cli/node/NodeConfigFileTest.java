@@ -50,6 +50,7 @@ class NodeConfigFileTest {
             slots: 4       | id: again       | Duplicate field 'id'
             role: worker   | role: broker    | expected coordinator, log or worker
             role: worker   | role: log       | data_dir is missing
+            data_loops: 2  | zone: a b       | zone=a b must match
             data_loops: 2  | disk_limit: 1g  | disk_limit does not apply
             2GiB           | plenty          | memory_limit: size=plenty
             127.0.0.1:7200 | 127.0.0.1       | must have the form HOST:PORT
@@ -67,6 +68,13 @@ class NodeConfigFileTest {
     void explainsAFileWithoutFields(String content) throws IOException {
         Path file = writeFile(content);
         assertThatThrownBy(() -> NodeConfigFile.readConfig(file)).hasMessageContaining("the file has no fields");
+    }
+
+    @Test
+    void readsTheZone() throws IOException {
+        assertThat(NodeConfigFile.readConfig(writeFile(WORKER_CONFIG + "zone: eu-west-1a\n"))
+                        .zone())
+                .isEqualTo("eu-west-1a");
     }
 
     @Test

@@ -28,9 +28,7 @@ final class StandbyAssigner {
     StandbyAssigner(List<WorkerSlots> workers) {
         workerIndexes = indexValues(workers.stream().map(WorkerSlots::id).toList());
         hostIndexes = indexValues(workers.stream().map(WorkerSlots::host).toList());
-        zoneIndexes = indexValues(workers.stream()
-                .map(worker -> worker.zone() == null ? "host " + worker.host() : worker.zone())
-                .toList());
+        zoneIndexes = indexValues(workers.stream().map(WorkerSlots::getZoneKey).toList());
         countsByWorker = new int[workers.size()][workers.size()];
         countsByHost = new int[workers.size()][workers.size()];
     }
@@ -116,7 +114,7 @@ final class StandbyAssigner {
     }
 
     /** Numbers the distinct values from 0. */
-    private static int[] indexValues(List<String> values) {
+    static int[] indexValues(List<String> values) {
         Map<String, Integer> indexes = new HashMap<>();
         return values.stream()
                 .mapToInt(value -> indexes.merge(value, indexes.size(), (first, next) -> first))

@@ -24,6 +24,8 @@ final class TaskLayout {
     private final int[] stageTotals;
     private final int[] hostIndexes;
     private final int[] hostTotals;
+    private final int[] zoneIndexes;
+    private final int[] zoneTotals;
 
     /**
      * Creates an empty layout.
@@ -40,6 +42,9 @@ final class TaskLayout {
         stageTotals = new int[stageCount];
         hostIndexes = new int[workers.size()];
         hostTotals = new int[workers.size()];
+        zoneIndexes = StandbyAssigner.indexValues(
+                workers.stream().map(WorkerSlots::getZoneKey).toList());
+        zoneTotals = new int[workers.size()];
         for (int worker = 0; worker < workers.size(); worker++) {
             taskCounts[worker] = new int[workers.get(worker).loopAddresses().size()][stageCount];
             boolean sameHost = worker > 0
@@ -58,6 +63,7 @@ final class TaskLayout {
         workerTotals[worker] += count;
         stageTotals[stage] += count;
         hostTotals[hostIndexes[worker]] += count;
+        zoneTotals[zoneIndexes[worker]] += count;
         usedSlots[worker] += count;
     }
 
@@ -161,6 +167,9 @@ final class TaskLayout {
         int order = Double.compare(computeLoad(worker, addedTasks), computeLoad(other, addedTasks));
         if (order == 0) {
             order = Integer.compare(usedSlots[worker], usedSlots[other]);
+        }
+        if (order == 0) {
+            order = Integer.compare(zoneTotals[zoneIndexes[worker]], zoneTotals[zoneIndexes[other]]);
         }
         return order != 0 ? order : Integer.compare(hostTotals[hostIndexes[worker]], hostTotals[hostIndexes[other]]);
     }

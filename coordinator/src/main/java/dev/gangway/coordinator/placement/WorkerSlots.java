@@ -14,6 +14,11 @@ public record WorkerSlots(
             .thenComparingInt(worker -> worker.id().length())
             .thenComparing(WorkerSlots::id);
 
+    /** The worker's zone; without one, its host counts as a zone. */
+    String getZoneKey() {
+        return zone == null ? "host " + host : zone;
+    }
+
     public static int countSlots(Collection<WorkerSlots> workers) {
         int slotCount = 0;
         for (WorkerSlots worker : workers) {

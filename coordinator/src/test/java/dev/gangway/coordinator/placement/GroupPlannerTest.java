@@ -12,6 +12,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,29 @@ class GroupPlannerTest {
                 IntStream.range(0, 600).map(keyGroup -> keyGroup / 4).boxed().toList();
         assertThat(group.stages().subList(1, 4))
                 .allMatch(stage -> stage.owners().equals(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void standbysAreInAnotherZoneThanTheirOwners(int parallelism) {
+        // Each zone has two consecutive hosts.
+        Map<String, String> zonesById = new HashMap<>();
+        List<WorkerSlots> workers = new ArrayList<>();
+        for (WorkerSlots worker : createWorkers(40, index -> 8, 1)) {
+            String zone = "zone-" + workers.size() / 20;
+            zonesById.put(worker.id(), zone);
+            workers.add(new WorkerSlots(worker.id(), 1, worker.host(), zone, 8, worker.loopAddresses()));
+        }
+        TaskGroup group = planGroup(workers, parallelism, 160, null, Goal.BALANCE);
+        List<String> zones = group.members().stream()
+                .map(member -> zonesById.get(member.workerId()))
+                .toList();
+        for (TaskGroup.Stage stage : group.stages().subList(1, 4)) {
+            for (int keyGroup = 0; keyGroup < 160; keyGroup++) {
+                assertThat(zones.get(stage.standbys().get(keyGroup)))
+                        .isNotEqualTo(zones.get(stage.owners().get(keyGroup)));
+            }
+        }
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
 import dev.gangway.worker.task.Experiments;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ public final class SimulatedCluster {
     private final Map<String, Address> coordinatorAddresses = new TreeMap<>();
     private final Map<String, Endpoint<AdminService>> adminEndpoints = new TreeMap<>();
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
+    private final Map<String, String> zonesByNodeId = new TreeMap<>();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
     private long loopMemoryBytes;
     private Experiments experiments;
@@ -63,7 +65,7 @@ public final class SimulatedCluster {
         experiments = shape.experiments();
         consensus = new ConsensusGroup(simulator, shape.coordinatorCount(), hostPrefix);
         coordinators = addHosts("coordinator-", shape.coordinatorCount());
-        logNodes = addHosts("log-", shape.logNodeCount());
+        logNodes = new ArrayList<>(addHosts("log-", shape.logNodeCount()));
         workers = addHosts("worker-", shape.workerCount());
         coordinators.forEach(host -> coordinatorAddresses.put(host.getName(), new Address(host.getName(), NODE_PORT)));
         coordinators.forEach(host -> host.start(this::runCoordinator));
@@ -75,6 +77,19 @@ public final class SimulatedCluster {
         return IntStream.range(0, count)
                 .mapToObj(index -> simulator.addHost(hostPrefix + prefix + index))
                 .toList();
+    }
+
+    /** Starts a log node with an empty disk, and returns its id. */
+    public String addLogNode() {
+        SimulatedHost host = simulator.addHost("log-" + logNodes.size());
+        logNodes.add(host);
+        host.start(this::runLogNode);
+        return host.getName();
+    }
+
+    /** Takes effect at the node's next start. */
+    public void setZone(String nodeId, String zone) {
+        zonesByNodeId.put(nodeId, zone);
     }
 
     private void runCoordinator(SimulatedProcess process) {
@@ -102,6 +117,7 @@ public final class SimulatedCluster {
                         new Address(hostName, NODE_PORT),
                         new Address(hostName, KAFKA_PORT),
                         List.copyOf(coordinatorAddresses.values()))
+                .withZone(zonesByNodeId.get(nodeId))
                 .withSegmentBytes(shape.segmentBytes())
                 .withCacheBytes(shape.cacheBytes());
         var logNode = new LogNode(config, environment, process.getDisk());
@@ -124,7 +140,7 @@ public final class SimulatedCluster {
         var config = new WorkerConfig(
                 nodeId,
                 hostName,
-                null,
+                zonesByNodeId.get(nodeId),
                 shape.slotsPerWorker(),
                 addresses,
                 List.copyOf(coordinatorAddresses.values()),

@@ -27,6 +27,7 @@ public final class OperatorActions {
     /** A command of the other session may wait for the shards that this one makes available. */
     private final AdminSession abandonSession;
 
+    private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
 
     public OperatorActions(SimulatedCluster cluster, Scenario scenario) {
@@ -35,6 +36,7 @@ public final class OperatorActions {
         random = cluster.getSimulator().getRandom();
         session = new AdminSession(cluster, "request");
         abandonSession = new AdminSession(cluster, "abandon");
+        logNodeActions = new LogNodeActions(cluster, session);
     }
 
     public boolean isIdle() {
@@ -57,7 +59,7 @@ public final class OperatorActions {
     void runRandomAction() {
         JobSpec job = chooseElement(random, scenario.jobs());
         String nodeId = chooseElement(random, cluster.getSimulator().getHosts()).getName();
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(10)) {
             case 0 -> {
                 session.submitCommand(
                         "suspend " + job.name(),
@@ -75,7 +77,8 @@ public final class OperatorActions {
                 session.submitCommand(
                         "drain " + nodeId,
                         (service, requestId) -> service.drainNode(new AdminRequest.ChangeNode(requestId, nodeId)));
-            default -> undrainNode(nodeId);
+            case 5 -> undrainNode(nodeId);
+            default -> logNodeActions.runRandomAction();
         }
     }
 
