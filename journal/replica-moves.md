@@ -33,6 +33,11 @@ catches up as a learner and takes its replica back.
 
 Four voters with one dead tolerate no further failure, for the one or two coordinator checks until the demotion. If the new voter fails then, the promotion is reverted.
 
+The first version lost records in 1 of 700 seeds of the cluster simulation, run with far more operator actions than usual. A shard with two replicas went from
+three voters back to two, just as the new one's disk filled up. The last entries were on the leader and the demoted replica, and the leader then got an old disk.
+Intersecting majorities are not enough if a disk can be lost: an entry must be on a majority of the voters that stay. Three of four always are, and two of three are not,
+so in that state a commit needs all three.
+
 ## Target and steps are separate
 
 Removal, rebuild, zones and balance only write a target list. The code that is responsible for safety reads nothing but that list and the replicas' reports.

@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -167,6 +168,8 @@ class ShardSupervisionTest {
         cluster.addLogNode();
         cluster.runForMs(500);
         cluster.changeNode("log-0", AdminService::removeNode);
+        assertRefused(
+                () -> cluster.changeNode("log-1", AdminService::removeNode), AdminError.Kind.CONFLICT, "new log node");
         cluster.waitUntil(() -> cluster.getNode("log-0").safeToStop(), 5);
         assertThat(listShards(cluster))
                 .allMatch(shard ->
@@ -184,6 +187,26 @@ class ShardSupervisionTest {
                 () -> listShards(cluster).stream()
                         .allMatch(shard -> shard.healthyReplicas().size() == 3),
                 6);
+    }
+
+    @Test
+    void statusWarnsOfStandbyCopiesInTheirOwnersZone() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 0, 4, 3);
+        cluster.behavior.zonesByWorkerId.putAll(Map.of("worker-0", "a", "worker-1", "a", "worker-2", "b"));
+        cluster.addWorker(4);
+        cluster.addWorker(4);
+        cluster.runForMs(500);
+        cluster.submitJob("job", 2);
+        assertThat(cluster.getClusterStatus().warnings())
+                .singleElement()
+                .asString()
+                .contains("job job has standby copies");
+
+        cluster.addWorker(4);
+        cluster.runForMs(500);
+        cluster.changeNode("worker-1", AdminService::drainNode);
+        cluster.waitUntilRunning("job", job -> job.workers().contains("worker-2"), 10);
+        assertThat(cluster.getClusterStatus().warnings()).isEmpty();
     }
 
     @Test

@@ -53,11 +53,15 @@ final class LogWorkload {
     private long longestStallMs;
 
     LogWorkload(int logNodeCount) {
-        this(1, logNodeCount, 1, Duration.ofDays(1));
+        this(logNodeCount, 1, SEGMENT_BYTES, Duration.ofDays(1));
     }
 
-    LogWorkload(long seed, int logNodeCount, int partitionCount, Duration retention) {
-        simulator = new Simulator(seed);
+    LogWorkload(int logNodeCount, int partitionCount) {
+        this(logNodeCount, partitionCount, SEGMENT_BYTES, Duration.ofDays(1));
+    }
+
+    LogWorkload(int logNodeCount, int partitionCount, long segmentBytes, Duration retention) {
+        simulator = new Simulator(1);
         simulator.getNetwork().setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
         cluster = new SimulatedCluster(
                 simulator,
@@ -68,7 +72,7 @@ final class LogWorkload {
                         1,
                         1,
                         ClusterShape.AMPLE_MEMORY_BYTES,
-                        SEGMENT_BYTES,
+                        segmentBytes,
                         1 << 20,
                         0,
                         REBUILD_DELAY_MS,

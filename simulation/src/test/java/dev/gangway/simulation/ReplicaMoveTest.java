@@ -29,12 +29,18 @@ class ReplicaMoveTest {
 
     /** The steps of a move, by the state that each produces. */
     enum Step {
-        LEARNER_ADDED,
-        PROMOTED,
-        DEMOTED;
+        LEARNER_ADDED(0),
+        PROMOTED(1),
+        DEMOTED(2);
+
+        private final long replicaSetVersion;
+
+        Step(long replicaSetVersion) {
+            this.replicaSetVersion = replicaSetVersion;
+        }
 
         boolean isReached(ShardInfo shard) {
-            return shard.hasCopy(SPARE_ID) && shard.replicaSetVersion() >= ordinal();
+            return shard.hasCopy(SPARE_ID) && shard.replicaSetVersion() >= replicaSetVersion;
         }
     }
 
@@ -150,6 +156,29 @@ class ReplicaMoveTest {
     }
 
     @Test
+    void replacementAmongTwoNodesKeepsEveryRecordOnBothThatStay() {
+        LogWorkload log = new LogWorkload(2);
+        SimulatedHost leader = log.getHost(log.getShard().leader());
+        String removedId = log.listFollowers().get(0);
+        SimulatedHost newHost = log.getHost(log.cluster.addLogNode());
+        log.runForMs(100);
+        log.changeNode(removedId, AdminService::removeNode);
+        log.simulator.runUntil(() -> log.getShard().replicas().size() == 3, Duration.ofSeconds(10));
+        log.runForMs(20);
+        newHost.getDisk().setHung(true);
+        log.runForMs(300);
+
+        log.getHost(removedId).killProcess();
+        newHost.cutPower();
+        newHost.getDisk().clearFaults();
+        newHost.restartProcess();
+        replaceDisk(leader);
+        log.runForMs(2_000);
+        log.getHost(removedId).restartProcess();
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @Test
     void failoverSkipsAFollowerThatIsFarBehind() {
         LogWorkload log = new LogWorkload(3);
         List<String> followerIds = log.listFollowers();
@@ -201,7 +230,7 @@ class ReplicaMoveTest {
 
     @Test
     void shardsThatPredateTheZonesSurviveTheLossOfAnyZone() {
-        LogWorkload log = new LogWorkload(1, 6, 12, Duration.ofDays(1));
+        LogWorkload log = new LogWorkload(6, 12);
         List<SimulatedHost> hosts = log.cluster.getLogNodes();
         Predicate<ShardStatus> spansThreeZones = shard -> shard.replicas().stream()
                         .map(nodeId -> hosts.indexOf(log.getHost(nodeId)) / 2)
@@ -215,6 +244,7 @@ class ReplicaMoveTest {
             log.waitUntilSettled();
         }
         log.waitUntil(() -> log.getStatus().shards().stream().allMatch(spansThreeZones));
+        log.waitUntil(() -> log.getStatus().warnings().isEmpty());
 
         for (int zone = 0; zone < 3; zone++) {
             log.waitUntilSettled();
@@ -228,8 +258,34 @@ class ReplicaMoveTest {
     }
 
     @Test
+    void statusWarnsUntilThereAreThreeZones() {
+        LogWorkload log = new LogWorkload(3);
+        assertThat(log.getStatus().warnings()).isEmpty();
+        for (int index = 0; index < 3; index++) {
+            log.cluster.setZone("log-" + index, "zone-" + index / 2);
+            log.getHost("log-" + index).restartProcess();
+            log.waitUntilSettled();
+            if (index == 0) {
+                assertThat(log.getStatus().warnings())
+                        .singleElement()
+                        .asString()
+                        .contains("not log-1, log-2");
+            }
+        }
+        assertThat(log.getStatus().warnings())
+                .singleElement()
+                .asString()
+                .contains("1 of 1 shards would be unavailable");
+
+        log.cluster.setZone(SPARE_ID, "zone-2");
+        log.cluster.addLogNode();
+        log.waitUntil(() -> log.getStatus().warnings().isEmpty());
+        assertThat(log.getShard().replicas()).contains("log-2", SPARE_ID);
+    }
+
+    @Test
     void joiningNodeTakesItsShareWithoutAStall() {
-        LogWorkload log = new LogWorkload(1, 3, 6, Duration.ofDays(1));
+        LogWorkload log = new LogWorkload(3, 6);
         log.produceHistory(8);
         log.cluster.addLogNode();
         log.runForMs(1_000);

@@ -19,6 +19,7 @@ import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.WorkerPool;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.coordinator.shard.ShardWaits;
+import dev.gangway.coordinator.shard.ZoneWarnings;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.ClusterStatus;
@@ -107,6 +108,7 @@ final class ClusterStatusReader {
                         + ", which the metadata does not mention");
             }
         }
+        warnings.addAll(ZoneWarnings.listWarnings(metadata, membership));
         return warnings;
     }
 

@@ -74,11 +74,11 @@ final class NodeOperations {
     }
 
     private static void requireSpareNodes(Metadata metadata, String nodeId) {
+        long remainingCount = metadata.getLogNodes().stream()
+                .filter(node -> node.mode() != NodeMode.REMOVED && !node.id().equals(nodeId))
+                .count();
         for (ShardInfo shard : metadata.getShards()) {
-            boolean hasSpare = metadata.getLogNodes().stream()
-                    .anyMatch(node -> node.mode() != NodeMode.REMOVED
-                            && !shard.targetReplicas().contains(node.id()));
-            if (shard.targetReplicas().contains(nodeId) && !hasSpare) {
+            if (remainingCount < shard.targetReplicas().size()) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "no other log node can take the replica of shard " + shard.id()

@@ -69,7 +69,7 @@ public final class ReplicaMover {
         List<String> leavingIds = shard.replicas().stream()
                 .filter(nodeId -> !shard.targetReplicas().contains(nodeId))
                 .toList();
-        if (shard.replicas().size() > shard.targetReplicas().size()) {
+        if (shard.hasExcessVoter()) {
             return demoteVoter(shard, leavingIds);
         } else if (!shard.replicas().containsAll(shard.targetReplicas())) {
             return promoteLearner(shard, leavingIds);
@@ -90,7 +90,7 @@ public final class ReplicaMover {
                 .filter(nodeId -> lacksVoter ? health.isInSync(shard, nodeId) : health.isCaughtUp(shard, nodeId))
                 .findFirst()
                 .map(nodeId -> ShardChanges.promoteLearner(shard, nodeId))
-                .filter(next -> inSyncCount + 1 >= next.countMajority())
+                .filter(next -> inSyncCount + 1 >= next.countCommitQuorum())
                 .orElse(null);
     }
 
@@ -110,7 +110,7 @@ public final class ReplicaMover {
      */
     private @Nullable ShardInfo revertFailedPromotion(ShardInfo shard) {
         String promotedId = shard.replicas().get(shard.replicas().size() - 1);
-        boolean failed = shard.replicas().size() > ShardPlacer.REPLICA_COUNT
+        boolean failed = shard.hasExcessVoter()
                 && !promotedId.equals(shard.leader())
                 && !membership.isAwaited(promotedId)
                 && !health.isHealthy(shard, promotedId);
@@ -119,7 +119,7 @@ public final class ReplicaMover {
 
     /** Whether the voters that are not abandoned are too few to commit. */
     static boolean hasAbandonedMajority(ShardInfo shard) {
-        return shard.replicas().size() - shard.abandonedReplicas().size() < shard.countMajority();
+        return shard.replicas().size() - shard.abandonedReplicas().size() < shard.countCommitQuorum();
     }
 
     /** The only step that does not keep the invariant: the operator has declared that the old majority is gone. */
@@ -130,7 +130,7 @@ public final class ReplicaMover {
                 .findFirst()
                 .map(nodeId -> ShardChanges.beginEpoch(ShardChanges.demoteVoter(shard, nodeId)))
                 .orElse(null);
-        if (reduced == null || shard.replicas().size() > ShardPlacer.REPLICA_COUNT) {
+        if (reduced == null || shard.hasExcessVoter()) {
             return reduced;
         }
         return shard.learners().stream()

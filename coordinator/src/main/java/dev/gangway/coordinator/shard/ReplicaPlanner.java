@@ -30,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * because {@link ReplicaMover} decides when each step happens. The first rule that applies changes one node:
  *
  * <ol>
+ *   <li>Add a replica to a shard that has too few.
  *   <li>Replace a replica that is removed, abandoned, or has been down for the rebuild delay without being drained.
  *   <li>Take back a replaced replica that has returned, if it has less to copy than its replacement.
- *   <li>Add a replica to a shard that has too few.
  *   <li>Move a follower to get more zones or hosts, or from a node that has two replicas more than another.
  *   <li>Prefer another leader, if its node is preferred for two shards fewer.
  * </ol>
@@ -146,6 +146,13 @@ public final class ReplicaPlanner {
     private @Nullable List<String> findRequiredTarget(List<ShardInfo> group, ReplicaLoad load) {
         ShardInfo shard = group.get(0);
         List<String> target = shard.targetReplicas();
+        // A removed node has the first claim to a spare one.
+        boolean mayGrow =
+                target.size() < ShardPlacer.REPLICA_COUNT && target.stream().noneMatch(this::isRemoved);
+        String addedId = mayGrow ? chooseNode(shard, target, load) : null;
+        if (addedId != null) {
+            return ShardChanges.appendNode(target, addedId);
+        }
         for (String nodeId : target) {
             String replacementId = group.stream().anyMatch(member -> needsReplacement(member, nodeId))
                     ? chooseNode(shard, ShardChanges.removeNode(target, nodeId), load)
@@ -154,8 +161,11 @@ public final class ReplicaPlanner {
                 return replaceNode(target, nodeId, replacementId);
             }
         }
-        String addedId = target.size() < ShardPlacer.REPLICA_COUNT ? chooseNode(shard, target, load) : null;
-        return addedId == null ? null : ShardChanges.appendNode(target, addedId);
+        return null;
+    }
+
+    private boolean isRemoved(String nodeId) {
+        return store.getProposed().getLogNode(nodeId).mode() == NodeMode.REMOVED;
     }
 
     private boolean needsReplacement(ShardInfo shard, String nodeId) {
@@ -184,7 +194,7 @@ public final class ReplicaPlanner {
         ShardInfo shard = group.get(0);
         for (String learnerId : shard.learners()) {
             if (!shard.targetReplicas().contains(learnerId)
-                    && store.getProposed().getLogNode(learnerId).mode() != NodeMode.REMOVED
+                    && !isRemoved(learnerId)
                     && group.stream().allMatch(member -> health.isInSync(member, learnerId))
                     && 2 * sumMissingBytes(group, learnerId) < sumMissingBytes(group, nodeId)) {
                 return learnerId;

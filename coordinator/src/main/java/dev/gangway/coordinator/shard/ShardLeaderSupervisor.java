@@ -171,8 +171,7 @@ public final class ShardLeaderSupervisor {
             return listLiveReplicas(shard, isReady);
         } else if (!health.hasMajorityWithout(shard, leaderId, health::isInSync)) {
             return List.of();
-        } else if (!shard.targetReplicas().contains(leaderId)
-                && shard.replicas().size() > shard.targetReplicas().size()) {
+        } else if (!shard.targetReplicas().contains(leaderId) && shard.hasExcessVoter()) {
             return listLiveReplicas(
                     shard, isReady.and(replica -> shard.targetReplicas().contains(replica.getNodeId())));
         } else if (isAcceptableLeader(leaderId)) {

@@ -32,7 +32,7 @@ final class Quorum {
     static long findSyncedPosition(ShardInfo shard, List<Voter> voters) {
         List<Voter> sorted = new ArrayList<>(voters);
         sorted.sort(Comparator.comparingLong(Voter::syncedPosition).reversed());
-        for (int voterCount = shard.countMajority(); voterCount <= sorted.size(); voterCount++) {
+        for (int voterCount = shard.countCommitQuorum(); voterCount <= sorted.size(); voterCount++) {
             if (canElect(shard, sorted.subList(0, voterCount))) {
                 return sorted.get(voterCount - 1).syncedPosition;
             }

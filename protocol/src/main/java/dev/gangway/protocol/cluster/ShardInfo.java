@@ -78,6 +78,19 @@ public record ShardInfo(
         return replicas.size() / 2 + 1;
     }
 
+    /**
+     * The number of voters that must sync an entry. If one is about to leave, a majority of the others must have it too,
+     * which is more than a majority only when three voters become two.
+     */
+    public int countCommitQuorum() {
+        return hasExcessVoter() ? (replicas.size() - 1) / 2 + 2 : countMajority();
+    }
+
+    /** Whether a move has added its new voter, and not yet removed the old one. */
+    public boolean hasExcessVoter() {
+        return replicas.size() > targetReplicas.size();
+    }
+
     /** The log nodes that store a copy: the voters, then the learners. */
     public List<String> listHolders() {
         return Stream.concat(replicas.stream(), learners.stream()).toList();

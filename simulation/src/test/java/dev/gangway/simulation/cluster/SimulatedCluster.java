@@ -83,7 +83,7 @@ public final class SimulatedCluster {
     public String addLogNode() {
         SimulatedHost host = simulator.addHost("log-" + logNodes.size());
         logNodes.add(host);
-        host.start(this::runLogNode);
+        startLogNode(host, host.getName());
         return host.getName();
     }
 
