@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.client.History;
@@ -18,7 +19,11 @@ import dev.gangway.worker.task.Experiments;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -26,6 +31,8 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each job has a backlog of several times its workers' memory, which must stay in the log. */
 class BacklogTest {
@@ -41,6 +48,12 @@ class BacklogTest {
     private final AdminSession admin = new AdminSession(cluster, "request");
     private final List<String> sentValues = new ArrayList<>();
     private int nextId;
+
+    enum Order {
+        SORTED,
+        REVERSED,
+        SHUFFLED
+    }
 
     @BeforeEach
     void createTopic() {
@@ -85,6 +98,51 @@ class BacklogTest {
         assertThat(awaitJob(job -> job.committedWatermark() > endMs).restartCount())
                 .isZero();
         assertUniqueRows();
+    }
+
+    /** Every id has a copy in another batch, and one event in each batch is a day later than the others. */
+    @ParameterizedTest
+    @EnumSource
+    void backfillInAnyOrderSurvivesARestartAndIsEmittedOnce(Order order) {
+        List<String> values = new ArrayList<>();
+        for (int index = 0; index < 15_000; index++) {
+            values.add(formatEvent(1_000_000 + 500L * index + (index % 200 == 1 ? 86_400_000 : 0), 400));
+        }
+        List<String> events = List.copyOf(values);
+        values.addAll(events);
+        switch (order) {
+            case SORTED -> values.sort(Comparator.comparingInt(value -> Integer.parseInt(value.split("[:,]", 3)[1])));
+            case REVERSED -> Collections.reverse(values);
+            case SHUFFLED -> Collections.shuffle(values, new Random(1));
+        }
+        for (int index = 0; index < values.size() / 200; index++) {
+            appendBatch(index, Compression.NONE, values.subList(200 * index, 200 * index + 200));
+        }
+        sentValues.clear();
+        sentValues.addAll(events);
+        submitJob(JobSpec.Mode.BACKFILL, 50);
+        awaitJob(job -> job.committedWatermark() > 4_000_000);
+        cluster.getWorkers().get(0).killProcess();
+
+        assertThat(awaitJob(job -> job.state() == JobState.FINISHED).restartCount())
+                .isEqualTo(1);
+        assertUniqueRows();
+        assertThat(readValues("exceptions")).isEmpty();
+    }
+
+    @Test
+    void backfillOfOnlyMalformedRecordsReportsEach() {
+        for (int index = 0; index < 150; index++) {
+            appendBatch(index, Compression.NONE, Collections.nCopies(400, "x"));
+        }
+        submitJob(JobSpec.Mode.BACKFILL, 50);
+        awaitJob(job -> job.state() == JobState.FINISHED);
+
+        List<String> rows = readValues("exceptions");
+        assertThat(rows.size())
+                .isEqualTo(sentValues.size())
+                .isEqualTo(Set.copyOf(rows).size());
+        assertThat(rows).allMatch(row -> row.contains("\"watermark\":" + Watermarks.MIN));
     }
 
     private String formatEvent(long timeMs, int paddingBytes) {

@@ -39,8 +39,7 @@ class JobEndTest {
     void cancelingAJobWithStandbyCopiesRestartsNoOtherJob() {
         for (String name : List.of("canceled", "other")) {
             admin.awaitResult(
-                    (service, requestId) -> service.submitJob(
-                            new AdminRequest.SubmitJob(requestId, createJob(name, JobSpec.Mode.LIVE))),
+                    (service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, createJob(name))),
                     TIMEOUT);
         }
         simulator.runFor(Duration.ofSeconds(5));
@@ -57,7 +56,7 @@ class JobEndTest {
         return admin.awaitResult((service, requestId) -> service.getJobStatus(name), TIMEOUT);
     }
 
-    private static JobSpec createJob(String name, JobSpec.Mode mode) {
+    private static JobSpec createJob(String name) {
         return new JobSpec(
                 name,
                 3,
@@ -72,7 +71,7 @@ class JobEndTest {
                         1_000,
                         2_000,
                         45_000,
-                        mode,
+                        JobSpec.Mode.LIVE,
                         JobSpec.Source.EARLIEST),
                 new JobSpec.Deduplicate("id", 1_000, name + "-unique"),
                 List.of(),

@@ -58,15 +58,15 @@ class JobLifecycleTest {
     }
 
     @Test
-    void backfillSkipsEmptyWindowsAndFinishes() throws Exception {
+    void backfillAcceptsAnyOrderSkipsEmptyWindowsAndFinishes() throws Exception {
         TestJob job = cluster.createJob("backfill", 2).setField("/source/mode", "backfill");
         long firstMs = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
         long lastMs = firstMs + Duration.ofDays(365).toMillis();
         job.sendEvents(
-                new Event(0, 7, firstMs),
-                new Event(0, 7, firstMs),
-                new Event(1, 7, firstMs + 20_000),
-                new Event(2, 7, lastMs));
+                new Event(0, 7, lastMs),
+                new Event(1_000_000, 7, firstMs + 20_000),
+                new Event(2_000_000, 7, firstMs),
+                new Event(2_000_000, 7, firstMs));
         job.submitJob().waitForState("FINISHED", 0);
 
         assertThat(job.readCountRows(CARD_COUNTS))

@@ -13,6 +13,7 @@ import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -46,7 +47,7 @@ final class JobStatusReader {
                         : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
                 job.history().groupCount(),
                 job.committed().epoch(),
-                job.progress().visibleWatermark(),
+                Watermarks.toReported(job.progress().visibleWatermark()),
                 started && group != null ? group.countTasks() : 0,
                 group == null ? 0 : group.parallelism(),
                 spec.parallelism(),

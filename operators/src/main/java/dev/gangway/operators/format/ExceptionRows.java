@@ -2,6 +2,7 @@ package dev.gangway.operators.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.gangway.protocol.job.Watermarks;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ public final class ExceptionRows {
         row.writeBytes(OFFSET_PREFIX);
         row.writeDecimal(offset);
         row.writeBytes(WATERMARK_PREFIX);
-        row.writeDecimal(watermark);
+        row.writeDecimal(Watermarks.toReported(watermark));
         row.writeBytes(ID_PREFIX);
         if (id == null) {
             row.writeBytes(NULL);

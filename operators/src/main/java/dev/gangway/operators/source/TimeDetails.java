@@ -16,7 +16,7 @@ final class TimeDetails {
                 : "deduplicate.retention";
         expiredAdvice = job.source().mode() == JobSpec.Mode.LIVE
                 ? "for historical data, use source.mode: backfill"
-                : "for unordered data, raise source.max_out_of_orderness";
+                : "a newly submitted backfill accepts any order";
     }
 
     String describeFuture(long eventTimeMs, long appendTimeMs) {

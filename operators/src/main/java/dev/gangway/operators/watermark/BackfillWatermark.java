@@ -5,10 +5,25 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
 
-/** The largest earlier event time minus {@code max_out_of_orderness}. The log's clock and producers have no effect. */
+/**
+ * The watermark of a backfill partition before its end offset. Records may be in any order, so it stays below every
+ * real event time, and the reader defers what does not fit into memory.
+ *
+ * <p>It still advances with each batch, within the range that {@link Watermarks#toReported} hides. An exception row is
+ * emitted at its partition's watermark, so the rows of any number of invalid records are released batch by batch.
+ *
+ * <p>A job that state version 3 or an earlier one began keeps that version's rule: the largest earlier event time minus
+ * {@code max_out_of_orderness}.
+ */
 final class BackfillWatermark implements PartitionWatermark {
+    /** Above the distance between two barriers. */
+    private static final long BATCH_ADVANCE_MS = 1000;
+
+    private static final int FIRST_UNORDERED_VERSION = 4;
+
     private final long maxOutOfOrdernessMs;
     private long watermark = Watermarks.MIN;
+    private boolean followsEventTime;
 
     BackfillWatermark(long maxOutOfOrdernessMs) {
         this.maxOutOfOrdernessMs = maxOutOfOrdernessMs;
@@ -26,7 +41,7 @@ final class BackfillWatermark implements PartitionWatermark {
 
     @Override
     public void observeEventTime(long eventTimeMs) {
-        if (eventTimeMs > watermark + maxOutOfOrdernessMs) {
+        if (followsEventTime && eventTimeMs > watermark + maxOutOfOrdernessMs) {
             watermark = eventTimeMs - maxOutOfOrdernessMs;
         }
     }
@@ -35,7 +50,11 @@ final class BackfillWatermark implements PartitionWatermark {
     public void advanceClock(long clockMs) {}
 
     @Override
-    public void observeBatch(BatchSummary batch) {}
+    public void observeBatch(BatchSummary batch) {
+        if (!followsEventTime) {
+            watermark += BATCH_ADVANCE_MS;
+        }
+    }
 
     @Override
     public void observeLogEvent(LogEvent event) {}
@@ -43,10 +62,12 @@ final class BackfillWatermark implements PartitionWatermark {
     @Override
     public void writeState(ByteWriter output) {
         output.writeZigzag(watermark);
+        output.writeByte(followsEventTime ? 1 : 0);
     }
 
     @Override
     public void readState(ByteReader input, int stateVersion, long committedWatermark) {
         watermark = input.readZigzag();
+        followsEventTime = stateVersion < FIRST_UNORDERED_VERSION || input.readByte() != 0;
     }
 }

@@ -37,7 +37,7 @@ final class CollectingSink implements EventSink {
             results.add(new Result(
                     json.get("offset").asLong(),
                     json.get("reason").asText(),
-                    json.get("watermark").asLong(),
+                    effectiveTime,
                     json.get("event_id").textValue(),
                     json.get("detail").asText()));
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -136,15 +137,29 @@ class SourceOperatorTest {
     }
 
     @Test
-    void backfillFollowsEventTimeAndFinishes() {
+    void storedBackfillKeepsFollowingEventTime() {
+        source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
+        ByteWriter version3 = new ByteWriter(0);
+        version3.writeByte(3);
+        LongStream.of(5, NOW, 950).forEach(version3::writeZigzag); // end offset, clock, watermark
+        SourceCheckpoint rewritten = source.restoreReader(new SourceCheckpoint(0, 0, version3.toByteArray()), 900)
+                .takeCheckpoint(900);
+        source.restoreReader(rewritten, 900)
+                .readBatches(createBatch(0, NOW, encodeEvents(949, 950, 2000, 1949, -RETENTION_MS)), List.of(), NOW);
+
+        assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "late", "expired");
+    }
+
+    @Test
+    void backfillAcceptsAnyOrderAndFinishes() {
         source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
         PartitionReader reader = source.startReader(0, 0, 5);
-        reader.readBatches(
-                createBatch(0, NOW, encodeEvents(Long.MIN_VALUE, 1000, Long.MAX_VALUE, 949)), List.of(), NOW);
-        assertThat(reader.getWatermark()).isEqualTo(950);
-        reader.readBatches(createBatch(4, NOW, encodeEvents(950, 2000)), List.of(), NOW);
+        reader.readBatches(createBatch(0, NOW, encodeEvents(1000, 86_400_000, 1001)), List.of(), NOW);
+        assertThat(Watermarks.toReported(reader.getWatermark())).isEqualTo(Watermarks.MIN);
+        reader.readBatches(createBatch(3, NOW, encodeEvents(Long.MAX_VALUE, -1, 2000)), List.of(), NOW);
 
-        assertThat(sink.getClasses()).containsExactly("expired", "on_time", "future", "late", "on_time");
+        assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "on_time", "future", "on_time");
+        assertThat(Watermarks.toReported(sink.results.get(3).effectiveTime())).isEqualTo(Watermarks.MIN);
         assertThat(reader.getWatermark()).isEqualTo(Watermarks.MAX);
         SourceCheckpoint checkpoint = reader.takeCheckpoint(Watermarks.MAX);
         assertThat(source.restoreReader(checkpoint, 0).getWatermark()).isEqualTo(Watermarks.MAX);

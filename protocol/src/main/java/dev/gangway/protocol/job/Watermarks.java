@@ -9,4 +9,9 @@ public final class Watermarks {
     public static final long MAX = 1L << 61;
 
     private Watermarks() {}
+
+    /** The watermark that a user sees. A backfill that is still scanning counts up from {@link #MIN}, which is no time. */
+    public static long toReported(long watermark) {
+        return watermark < MIN / 2 ? MIN : watermark;
+    }
 }

@@ -129,12 +129,14 @@ public final class ModelProducer {
         List<EventSource.Value> values = new ArrayList<>();
         boolean active = scheduleTimeMs >= activeSinceMs;
         long firstTimeMs = lingering ? scheduleTimeMs : Math.min(throughMs, scheduleTimeMs + BATCH_INTERVAL_MS);
+        // The batches of a history are in no order of event time.
+        long shiftMs = settings.traffic() == ProducerSettings.Traffic.HISTORICAL ? random.nextLong(HISTORY_MS) : 0;
         values.add(
                 lingering
-                        ? events.generateOnTimeValue(firstTimeMs, active)
-                        : events.generateOrderedValue(firstTimeMs, active));
+                        ? events.generateOnTimeValue(firstTimeMs - shiftMs, active)
+                        : events.generateOrderedValue(firstTimeMs - shiftMs, active));
         for (long timeMs = firstTimeMs + chooseGapMs(); timeMs < throughMs; timeMs += chooseGapMs()) {
-            values.add(events.generateSteadyValue(timeMs, active));
+            values.add(events.generateSteadyValue(timeMs - shiftMs, active));
         }
         return values;
     }

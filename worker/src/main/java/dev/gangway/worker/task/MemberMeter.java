@@ -57,7 +57,9 @@ final class MemberMeter {
                         .mapToLong(InputPartition::getLag)
                         .sum(),
                 slowest == null ? -1 : slowest.getIndex(),
-                slowest == null ? Watermarks.MAX : slowest.getReader().getScanWatermark(),
+                slowest == null
+                        ? Watermarks.MAX
+                        : Watermarks.toReported(slowest.getReader().getScanWatermark()),
                 slowest == null ? -1 : slowest.getReader().getHoldingProducerId(),
                 deduplicate.listReplicas().stream()
                         .mapToLong(replica -> replica.getState().getIdCount())
