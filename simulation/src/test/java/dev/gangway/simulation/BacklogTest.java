@@ -145,6 +145,22 @@ class BacklogTest {
         assertThat(rows).allMatch(row -> row.contains("\"watermark\":" + Watermarks.MIN));
     }
 
+    @Test
+    void lateCountOmitsDroppedCopies() {
+        submitJob(JobSpec.Mode.LIVE, 50);
+        simulator.runFor(Duration.ofSeconds(20));
+        String onTime = formatEvent(simulator.getCurrentTimeMs(), 0);
+        String late = formatEvent(simulator.getCurrentTimeMs(), 0);
+        appendBatch(0, Compression.NONE, List.of(onTime));
+        simulator.runFor(Duration.ofMillis(500));
+        appendBatch(1, Compression.NONE, List.of(onTime, onTime, late, late));
+        simulator.runFor(Duration.ofSeconds(5));
+
+        JobStatus job = awaitJob(status -> status.metrics() != null);
+        assertThat(job.metrics().lateCount()).isEqualTo(1);
+        assertThat(job.metrics().duplicateCount()).isEqualTo(3);
+    }
+
     private String formatEvent(long timeMs, int paddingBytes) {
         return "{\"id\":" + nextId++ + ",\"time\":" + timeMs + ",\"padding\":\"" + "x".repeat(paddingBytes) + "\"}";
     }

@@ -34,6 +34,7 @@ public final class DeduplicateOperator {
     private long combinedWatermark = Long.MIN_VALUE;
     private long uniqueCount;
     private long duplicateCount;
+    private long lateCount;
 
     /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
     public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
@@ -96,6 +97,11 @@ public final class DeduplicateOperator {
         return duplicateCount;
     }
 
+    /** The canonical copies that were late, each of which has a row in the exceptions topic. */
+    public long getLateCount() {
+        return lateCount;
+    }
+
     private void writeCopy(int recordIndex, ExceptionKeyGroup reports) {
         byte[] array = released.getArray();
         int record = released.getOffset(recordIndex);
@@ -125,6 +131,7 @@ public final class DeduplicateOperator {
             rowWriter.setTimestampMs(Math.max(0, effectiveTime));
         }
         if (latenessMs != 0) {
+            lateCount++;
             reportLateCopy(array, record, eventTime, effectiveTime, reports);
         }
     }

@@ -47,7 +47,7 @@ final class MemberMeter {
         return new MemberMetrics(
                 memberIndex,
                 classes.getOnTimeCount(),
-                classes.getLateCount(),
+                deduplicator == null ? classes.getLateCount() : deduplicator.getLateCount(),
                 classes.getExpiredCount(),
                 classes.getFutureCount(),
                 classes.getMalformedCount(),
