@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A live watermark depends on producer activity, which a consumer cannot see, so only its bounds are known. It is at
  * least the partition's last reported watermark and the recount's horizon, and at most the append time minus {@code
- * max_out_of_orderness}. A backfill watermark is computed exactly.
+ * max_out_of_orderness}. A backfill has no watermark before its end.
  */
 final class InputClassifier {
     private static final class PartitionState {
@@ -123,9 +123,6 @@ final class InputClassifier {
             entry[Candidates.LATEST_TIME] =
                     exception == null ? Math.min(maxWatermarkMs, eventTimeMs + expiryMs) : effectiveTimeMs;
             sendCandidate(entry);
-        }
-        if (source.isBackfill() && reason == Reason.ON_TIME) {
-            partition.minWatermarkMs = Math.max(watermarkMs, eventTimeMs - source.maxOutOfOrdernessMs());
         }
     }
 

@@ -94,18 +94,14 @@ public final class ReferenceJob {
                 long candidateMs = nowMs - source.maxOutOfOrdernessMs() - (long) random.nextInt(6) * unitMs;
                 watermarks[partition] = Math.max(watermarks[partition], candidateMs);
             }
-            Event event = appendEvent(partition, nowMs, watermarks[partition]);
-            if (source.isBackfill() && event != null) {
-                watermarks[partition] =
-                        Math.max(watermarks[partition], event.eventTimeMs() - source.maxOutOfOrdernessMs());
-            }
+            appendEvent(partition, nowMs, watermarks[partition]);
             jobWatermarks.put(nowMs, Arrays.stream(watermarks).min().orElseThrow());
         }
         jobWatermarks.put(nowMs + 1, Recount.END_MS);
     }
 
-    /** Appends a new event, a copy, a changed copy or a malformed record. Returns null unless it is a candidate. */
-    private Event appendEvent(int partition, long nowMs, long watermarkMs) {
+    /** Appends a new event, a copy, a changed copy or a malformed record. */
+    private void appendEvent(int partition, long nowMs, long watermarkMs) {
         Event earlier = events.isEmpty() ? null : events.get(Math.max(0, events.size() - 1 - random.nextInt(60)));
         int kind = earlier == null ? 9 : random.nextInt(10);
         int id = kind < 4 ? earlier.id() : log.size();
@@ -125,9 +121,7 @@ public final class ReferenceJob {
             addException("expired", event);
         } else {
             events.add(event);
-            return event;
         }
-        return null;
     }
 
     private void selectCanonicalCopies() {
