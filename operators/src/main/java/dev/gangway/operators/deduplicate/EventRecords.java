@@ -32,13 +32,10 @@ final class EventRecords {
         Bytes.putInt(array, PARTITION_OFFSET, partition);
         int position = event.getId().copyTo(array, ID_OFFSET);
         position = Bytes.putVarint(array, position, effectiveTime - event.getEventTimeMs());
-        boolean hasMissingKey = false;
         for (int windowIndex = 0; windowIndex < windowCount; windowIndex++) {
-            Key key = event.getWindowKey(windowIndex);
-            hasMissingKey |= key.isMissing();
-            position = key.copyTo(array, position);
+            position = event.getWindowKey(windowIndex).copyTo(array, position);
         }
-        if (hasMissingKey) {
+        if (event.hasMissingKey()) {
             Bytes.putLong(array, position, event.getWatermark());
             position += Long.BYTES;
         }

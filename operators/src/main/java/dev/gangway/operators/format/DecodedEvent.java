@@ -27,6 +27,15 @@ public final class DecodedEvent {
         return windowKeys[windowIndex];
     }
 
+    public boolean hasMissingKey() {
+        for (Key key : windowKeys) {
+            if (key.isMissing()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public long getEventTimeMs() {
         return eventTimeMs;
     }

@@ -10,10 +10,11 @@ import dev.gangway.protocol.job.Watermarks;
 /**
  * The progress of one partition reader.
  *
- * <p>A checkpoint's state is a version byte, the end offset, the clock and the watermark's state. The metadata log that
+ * <p>A checkpoint's state is a version byte, the end offset, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
  * stores it adds the checksum.
  */
 final class PartitionState {
+    private static final int LAST_LEGACY_VERSION = 3;
 
     final int partition;
     final long endOffset;
@@ -21,6 +22,12 @@ final class PartitionState {
     final PartitionWatermark watermark;
     long nextOffset;
     long clockMs = Watermarks.MIN;
+
+    /**
+     * The watermark that release 0.2.0 or an earlier one had committed. Below it, a replay must give records that
+     * release's classes: one that lacks a window key is malformed, and one with an empty id is not.
+     */
+    long legacyClassesUntil = Watermarks.MIN;
 
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
         this.partition = partition;
@@ -41,6 +48,7 @@ final class PartitionState {
         PartitionState state = new PartitionState(
                 source, checkpoint.partition(), checkpoint.offset(), input.readZigzag(), committedWatermark);
         state.clockMs = input.readZigzag();
+        state.legacyClassesUntil = version <= LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
         state.watermark.readState(input, version, committedWatermark);
         return state;
     }
@@ -51,6 +59,7 @@ final class PartitionState {
         output.writeByte(PartitionWatermark.STATE_VERSION);
         output.writeZigzag(endOffset);
         output.writeZigzag(clockMs);
+        output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
         return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
     }

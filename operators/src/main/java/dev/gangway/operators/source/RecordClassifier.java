@@ -60,7 +60,13 @@ final class RecordClassifier {
             reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
             return;
         }
-        if (deduplicate != null && event.getId().isEmpty()) {
+        long watermark = state.watermark.getWatermark();
+        if (watermark < state.legacyClassesUntil) {
+            if (event.hasMissingKey()) {
+                // Its malformed row is committed.
+                return;
+            }
+        } else if (deduplicate != null && event.getId().isEmpty()) {
             String detail = "field " + deduplicate.keyField() + ": value is empty";
             reportException(state, offset, Reason.MALFORMED, event.getId(), detail);
             return;
@@ -68,7 +74,6 @@ final class RecordClassifier {
 
         // The event time may be any long, so it takes part in no arithmetic before these comparisons.
         long eventTimeMs = event.getEventTimeMs();
-        long watermark = state.watermark.getWatermark();
         if (eventTimeMs > appendTimeMs + maxClockSkewMs) {
             String detail = timeDetails.describeFuture(eventTimeMs, appendTimeMs);
             reportException(state, offset, Reason.FUTURE, decoder.getReadableId(), detail);

@@ -17,6 +17,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SourceOperatorTest {
@@ -136,15 +137,36 @@ class SourceOperatorTest {
         assertThat(sink.getClasses()).endsWith("on_time", "future", "on_time");
     }
 
-    @Test
-    void storedBackfillKeepsFollowingEventTime() {
+    /** A reader whose checkpoint of version 3 was rewritten once by this version. */
+    private PartitionReader restoreStoredBackfill(long watermark, long committedWatermark) {
         source = new SourceOperator(SourceJobs.createJob(null, JobSpec.Mode.BACKFILL, true), sink);
         ByteWriter version3 = new ByteWriter(0);
         version3.writeByte(3);
-        LongStream.of(5, NOW, 950).forEach(version3::writeZigzag); // end offset, clock, watermark
-        SourceCheckpoint rewritten = source.restoreReader(new SourceCheckpoint(0, 0, version3.toByteArray()), 900)
-                .takeCheckpoint(900);
-        source.restoreReader(rewritten, 900)
+        LongStream.of(5, NOW, watermark).forEach(version3::writeZigzag); // end offset, clock, watermark
+        SourceCheckpoint rewritten = source.restoreReader(
+                        new SourceCheckpoint(0, 0, version3.toByteArray()), committedWatermark)
+                .takeCheckpoint(committedWatermark);
+        return source.restoreReader(rewritten, committedWatermark);
+    }
+
+    @Test
+    void storedJobKeepsItsClassesBelowItsCommittedWatermark() {
+        List<byte[]> values = Stream.of(
+                        "{'id':1,'time':1000}",
+                        "{'id':'','card':7,'time':1000}",
+                        "{'id':3,'time':1000}",
+                        "{'id':'','card':7,'time':1000}")
+                .map(value -> value.replace('\'', '"').getBytes(ISO_8859_1))
+                .toList();
+        restoreStoredBackfill(800, 900).readBatches(createBatch(0, NOW, values), List.of(), NOW);
+
+        assertThat(sink.results).extracting(Result::offset).containsExactly(1L, 2L, 3L);
+        assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "malformed");
+    }
+
+    @Test
+    void storedBackfillKeepsFollowingEventTime() {
+        restoreStoredBackfill(950, 900)
                 .readBatches(createBatch(0, NOW, encodeEvents(949, 950, 2000, 1949, -RETENTION_MS)), List.of(), NOW);
 
         assertThat(sink.getClasses()).containsExactly("late", "on_time", "on_time", "late", "expired");
