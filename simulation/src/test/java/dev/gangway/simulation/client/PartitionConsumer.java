@@ -64,6 +64,12 @@ final class PartitionConsumer {
     }
 
     private void sendFetch() {
+        // A submission that is refused deletes its output topics, which must still be empty.
+        if (cluster.refreshTopology().topics().stream().noneMatch(known -> known.id() == topic.id())) {
+            require(position == 0, "topic=%s was deleted after it showed records", topic.name());
+            finished = true;
+            return;
+        }
         ShardInfo shard = cluster.getShard(topic, partition);
         boolean finalPass = finishing;
         String nodeId = !finalPass && Choices.choosePercent(random, 25)
