@@ -116,6 +116,11 @@ final class LogWorkload {
         lastAcknowledgementMs = simulator.getCurrentTimeMs();
     }
 
+    /** For a loss that the operator has accepted. */
+    void forgetAcknowledgements() {
+        acknowledgedValuesByOffset.clear();
+    }
+
     void setBytesPerSecond(long rate) {
         bytesPerSecond = rate;
     }

@@ -229,6 +229,24 @@ class ReplicaMoveTest {
     }
 
     @Test
+    void abandoningTwoNodesIsConsentToContinueFromASurvivorThatLags() {
+        LogWorkload log = new LogWorkload(5);
+        String survivorId = makeFollowerLag(log, Lag.BROKEN_LINK);
+        List<String> lostIds =
+                List.of(log.getShard().leader(), log.listFollowers().get(1));
+        lostIds.forEach(nodeId -> log.getHost(nodeId).cutPower());
+        log.runForMs(2 * LogWorkload.REBUILD_DELAY_MS);
+        assertThat(log.getStatus().unavailableShardCount()).isOne();
+        assertThat(log.getShard().replicas()).containsAll(lostIds);
+
+        log.forgetAcknowledgements();
+        lostIds.forEach(nodeId -> log.changeNode(nodeId, AdminService::abandonReplicas));
+        log.waitUntilSettled();
+        assertThat(log.getShard().replicas()).containsExactlyInAnyOrder(survivorId, SPARE_ID, "log-4");
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @Test
     void shardsThatPredateTheZonesSurviveTheLossOfAnyZone() {
         LogWorkload log = new LogWorkload(6, 12);
         List<SimulatedHost> hosts = log.cluster.getLogNodes();

@@ -44,7 +44,7 @@ final class FollowerSession {
         }
     }
 
-    private static void appendEntries(ShardStore store, ByteBuf entries) {
+    private void appendEntries(ShardStore store, ByteBuf entries) {
         if (!entries.isReadable()) {
             return;
         }
@@ -56,6 +56,9 @@ final class FollowerSession {
             throw new MalformedFrameException("replicated entries are damaged or do not start at position=" + position);
         }
         store.appendAll(entries);
+        if (startsSegment) { // The coordinator must learn of the gap before the leader reports this replica as in sync.
+            replica.notifyChange();
+        }
     }
 
     void acknowledgeSync(ShardStore store) {

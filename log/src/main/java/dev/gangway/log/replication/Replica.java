@@ -292,11 +292,12 @@ public final class Replica implements ShardLog.Listener {
         changeListener.run();
     }
 
-    /** Whether the state or the committed fence differs from {@code report}. */
+    /** Whether the state or the committed fence differs from {@code report}, or a gap has appeared since. */
     public boolean hasChangedSince(@Nullable ShardReport report) {
         ShardStore servedStore = findServedStore();
         return report == null
                 || report.state() != getState()
+                || (report.progress().missingBytes() == 0 && getMissingBytes() > 0)
                 || (servedStore != null
                         && report.fencedAttempt() != servedStore.getIndex().getAttempt());
     }
