@@ -169,6 +169,7 @@ final class ClusterSimulation {
         if (scenario.failoverOnly()) {
             faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
         } else {
+            faults.injectDataLoss(this::awaitReplication);
             faults.runOverlappingFaults(scenario.faultPeriodMs());
         }
         LOG.info("The faults have ended");

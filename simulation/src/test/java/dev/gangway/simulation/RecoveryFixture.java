@@ -41,6 +41,7 @@ final class RecoveryFixture {
     final History history = new History();
 
     private final AdminSession admin;
+    private final EventSource events;
     private long lastProducerId;
 
     RecoveryFixture(int logNodeCount) {
@@ -66,6 +67,7 @@ final class RecoveryFixture {
                 true,
                 Experiments.NONE);
         cluster = new SimulatedCluster(simulator, shape, 1, hostPrefix);
+        events = new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true);
         admin = new AdminSession(cluster, hostPrefix + "request");
         lastProducerId = hostPrefix.isEmpty() ? 0 : 1_000;
     }
@@ -117,7 +119,7 @@ final class RecoveryFixture {
                         50,
                         400,
                         2_000,
-                        45_000,
+                        5_000,
                         JobSpec.Mode.LIVE,
                         JobSpec.Source.EARLIEST),
                 new JobSpec.Deduplicate("event_id", 2_000, name + "-unique"),
@@ -172,7 +174,7 @@ final class RecoveryFixture {
                 cluster,
                 target,
                 new ProducerSettings(++lastProducerId, topic, ProducerSettings.Traffic.STEADY, 1_000),
-                new EventSource(simulator.getRandom(), JobSpec.Format.JSON, true));
+                events);
         runForSeconds(seconds);
         producer.endSchedule();
         simulator.runUntil(producer::isClosed, TIMEOUT);

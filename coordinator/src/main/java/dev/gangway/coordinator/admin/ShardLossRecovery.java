@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -56,12 +57,18 @@ final class ShardLossRecovery {
         }
     }
 
-    /** Covers the waiting shards of which {@code nodeId}, which is now abandoned, was the last missing replica. */
+    /** Covers the waiting shards of which {@code nodeId}, which is now abandoned, was the last missing replica. A majority
+     * that has reached the recorded position has lost nothing. */
     void acceptAbandonedReplicas(String nodeId) {
         for (ShardInfo shard : List.copyOf(metadata.getShards())) {
             if (shard.abandonedReplicas().contains(nodeId)
                     && health.getRecoveryReport(shard).waitsFor() != Wait.NONE
-                    && listRemainingReplicas(shard).stream().allMatch(id -> health.findReport(shard, id) != null)) {
+                    && !health.isServing(shard)
+                    && listRemainingReplicas(shard).stream().allMatch(id -> health.findReport(shard, id) != null)
+                    && listMissingBytes(shard).stream()
+                                    .filter(bytes -> bytes <= 0)
+                                    .count()
+                            < shard.countMajority()) {
                 acceptLoss(shard);
             }
         }
@@ -78,8 +85,11 @@ final class ShardLossRecovery {
                 .filter(topic -> topic.shardIds().contains(shard.id()))
                 .toList();
         boolean sealed = report.waitsFor() == Wait.SEALED_SEGMENTS;
-        String amount = report.lostBytes() > 0
-                ? report.lostBytes() + (sealed ? " bytes and all older records" : " bytes at the end")
+        long lostBytes = Math.max(
+                report.lostBytes(),
+                sealed ? 0 : listMissingBytes(shard).stream().min(Long::compare).orElse(0L));
+        String amount = lostBytes > 0
+                ? lostBytes + (sealed ? " bytes and all older records" : " bytes at the end")
                 : "possibly the last second";
         losses.add(amount + " of shard " + shard.id() + " ("
                 + topics.stream().map(TopicInfo::name).collect(Collectors.joining(", ")) + ")");
@@ -140,6 +150,17 @@ final class ShardLossRecovery {
                         .orElseThrow(() -> new AdminException(
                                 Kind.UNAVAILABLE,
                                 "log node " + nodeId + " has not reported the end of shard " + shard.id()));
+    }
+
+    /** How far each remaining replica that answers is behind the recorded position. */
+    private List<Long> listMissingBytes(ShardInfo shard) {
+        LogPosition recorded =
+                metadata.getLossRecords().getShardPosition(shard.id()).position();
+        return listRemainingReplicas(shard).stream()
+                .map(nodeId -> health.findReport(shard, nodeId))
+                .filter(Objects::nonNull)
+                .map(report -> recorded.position() - report.progress().syncedPosition())
+                .toList();
     }
 
     private static List<String> listRemainingReplicas(ShardInfo shard) {

@@ -155,9 +155,11 @@ public final class LogService implements CoordinatorSession.Listener {
         }
     }
 
-    private static boolean mayNeedConsent(ShardReport report) {
+    /** Whether the operator may be about to accept a loss in the shard. */
+    private boolean mayNeedConsent(ShardReport report) {
         return report.state() == ShardReport.State.RECOVERING
-                || report.recovery().waitsFor() != RecoveryReport.Wait.NONE;
+                || report.recovery().waitsFor() != RecoveryReport.Wait.NONE
+                || node.getTopology().nodes().stream().anyMatch(peer -> !peer.alive());
     }
 
     private void sendHeartbeat() {
@@ -176,7 +178,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 reports,
                 services.peers().findUnreachablePeers(),
                 reports.stream()
-                        .filter(LogService::mayNeedConsent)
+                        .filter(this::mayNeedConsent)
                         .map(report -> shards.findInputEnd(report.shardId()))
                         .filter(Objects::nonNull)
                         .toList()));

@@ -202,6 +202,10 @@ final class Shard {
         return waitingRequests;
     }
 
+    List<TopicInfo> getTopics() {
+        return topics;
+    }
+
     Replica getReplica() {
         return replica;
     }

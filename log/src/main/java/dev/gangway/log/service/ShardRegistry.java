@@ -241,13 +241,11 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         PartitionTable partitions = store.getState().getPartitions();
         Map<Integer, Long> endOffsets = new TreeMap<>();
-        for (TopicInfo topic : topicsById.values()) {
-            if (topic.shardIds().contains(shardId)) {
-                IntStream.range(0, topic.partitionCount())
-                        .filter(partition -> topic.findShardId(partition) == shardId)
-                        .forEach(partition -> endOffsets.put(
-                                partition, partitions.getNextOffset(partitions.findSlot(topic.id(), partition))));
-            }
+        for (TopicInfo topic : shard.getTopics()) {
+            IntStream.range(0, topic.partitionCount())
+                    .filter(partition -> topic.findShardId(partition) == shardId)
+                    .forEach(partition -> endOffsets.put(
+                            partition, partitions.getNextOffset(partitions.findSlot(topic.id(), partition))));
         }
         LogPosition end = new LogPosition(
                 store.getState().getTerms().findLastTerm(), store.getLog().getEndPosition());

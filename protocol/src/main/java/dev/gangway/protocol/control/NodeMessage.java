@@ -114,7 +114,7 @@ public sealed interface NodeMessage {
      * Sent every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}, and at once when a state or a fence changes.
      *
      * @param unreachablePeers log nodes that do not answer this one
-     * @param inputEnds of the replicas that recover or wait
+     * @param inputEnds of the replicas that recover or wait, and of all while a log node is down
      */
     record LogHeartbeat(
             long wallClockMs,

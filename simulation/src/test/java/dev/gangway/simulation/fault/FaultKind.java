@@ -23,10 +23,16 @@ enum FaultKind {
     FULL_DISK,
     DISK_ERRORS,
     CORRUPT_FILE,
+    /** A stopped node loses a file, or a part of one. */
+    DAMAGED_FILE,
     EMPTY_DISK,
     OLD_DISK,
     /** A replica falls behind, a second one loses its newest data, and then the only complete one becomes unreachable. */
     OLD_DISK_IN_MAJORITY,
+    /** Any log node runs on the directory of another cluster for a while. */
+    FOREIGN_DISK,
+    /** An empty process on another host has the id of a log node for a while. */
+    DUPLICATE_LOG_NODE,
     DESTROYED_LOG_NODE,
     PRODUCER_PAUSE,
     OPERATOR_ACTION

@@ -34,7 +34,9 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final OperatorActions operator;
     private final List<ModelProducer> producers;
+    private final ForeignNodes foreignNodes;
     private final DiskDamage damage;
+    private final DataLossFaults dataLoss;
     /** The log's clock tolerates one wrong clock among the coordinators and at least three log nodes. */
     private final SimulatedHost wrongClockHost;
 
@@ -48,7 +50,9 @@ public final class FaultSchedule {
         simulator = cluster.getSimulator();
         network = simulator.getNetwork();
         random = simulator.getRandom();
-        damage = new DiskDamage(cluster);
+        foreignNodes = new ForeignNodes(simulator);
+        damage = new DiskDamage(cluster, foreignNodes);
+        dataLoss = new DataLossFaults(cluster);
         wrongClockHost = chooseElement(
                 random,
                 cluster.getLogNodes().size() >= 3 && choosePercent(random, 70)
@@ -76,6 +80,20 @@ public final class FaultSchedule {
             runForMs(random.nextInt(chooseInt(random, 10, 100, maxGapMs, maxGapMs)));
         }
         endFaults();
+    }
+
+    /** May lose the newest metadata, or the files of any number of log nodes. The cluster is healthy before the call. */
+    public void injectDataLoss(Runnable awaitRecovery) {
+        if (choosePercent(random, 12)) {
+            faultCount++;
+            dataLoss.rollBackCoordinators();
+            awaitRecovery.run();
+        }
+        if (choosePercent(random, 30)) {
+            faultCount++;
+            damage.disable();
+            dataLoss.damageLogNodes();
+        }
     }
 
     /** Fails one log node or coordinator at a time. {@code awaitRecovery} runs after each. */
@@ -165,6 +183,14 @@ public final class FaultSchedule {
             case FULL_DISK -> impairDisk(host, disk -> disk.setFull(true));
             case DISK_ERRORS -> impairDisk(host, disk -> disk.setFailureProbability(0.05));
             case CORRUPT_FILE -> damage.corruptFile();
+            case DAMAGED_FILE -> stopHost(damage.getHost(), damage::damageFile);
+            case FOREIGN_DISK -> injectForeignDisk(chooseElement(random, cluster.getLogNodes()));
+            case DUPLICATE_LOG_NODE -> {
+                injectFault(
+                        chooseElement(random, List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATION)),
+                        damage.getHost());
+                scheduleRepair("end the duplicate of " + damage.getHost(), damage.startDuplicate());
+            }
             case EMPTY_DISK -> stopHost(damage.getHost(), damage::wipeDisk);
             case OLD_DISK -> stopHost(damage.getHost(), damage::restoreOldDisk);
             case OLD_DISK_IN_MAJORITY -> injectOldDiskInMajority();
@@ -211,6 +237,17 @@ public final class FaultSchedule {
         LOG.info("Impairing the disk of {}", host);
         fault.accept(host.getDisk());
         scheduleRepair("repair the disk of " + host, host.getDisk()::clearFaults);
+    }
+
+    private void injectForeignDisk(SimulatedHost host) {
+        if (!foreignNodes.hasForeignDisk(host)) {
+            Runnable returnOwnDisk = foreignNodes.swapDisk(host);
+            startHost(host);
+            scheduleRepair("return the disk of " + host, () -> {
+                returnOwnDisk.run();
+                startHost(host);
+            });
+        }
     }
 
     private void injectZombie(SimulatedHost worker) {

@@ -1,0 +1,146 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.cluster.RecoveryReport.Wait;
+import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.verifier.recount.LogRecord;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Acknowledged input is gone from every replica, and only the coordinators know that it existed. */
+class ShardLossTest {
+    private final RecoveryFixture fixture = new RecoveryFixture(3);
+    private final SimulatedCluster cluster = fixture.cluster;
+    private final int shardId = cluster.getTopic(TOPIC).shardIds().get(0);
+
+    @Test
+    void oldDisksOnAllReplicasWaitUntilTheNewestReturns() {
+        fixture.produceRecords(TOPIC, 1);
+        List<SimulatedDisk.Snapshot> oldDisks = cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        fixture.simulator.getHosts().forEach(SimulatedHost::cutPower);
+        SimulatedDisk.Snapshot newestDisk = fixture.getLogNode(0).getDisk().takeSnapshot();
+        for (int index = 0; index < 3; index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
+        }
+        fixture.simulator.getHosts().forEach(SimulatedHost::restartProcess);
+
+        ClusterStatus status =
+                fixture.waitUntil(current -> current.shards().get(0).waitsFor() == Wait.RECORDED_POSITION);
+        assertThat(status.warnings()).anyMatch(warning -> warning.contains("--accept-data-loss"));
+        assertThat(fixture.findEndOffset(TOPIC, 0)).isEqualTo(-1);
+
+        fixture.getLogNode(0).killProcess();
+        fixture.getLogNode(0).getDisk().restoreSnapshot(newestDisk);
+        fixture.getLogNode(0).restartProcess();
+        fixture.awaitReplication();
+        fixture.verifyRecords();
+    }
+
+    @ParameterizedTest(name = "suspended={0}")
+    @ValueSource(booleans = {false, true})
+    void jobReadsTheRecordsThatRefillLostOffsets(boolean suspended) {
+        fixture.submitJob(JOB);
+        loseNewestInput(suspended);
+        for (int index = 0; index < 2; index++) {
+            fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
+
+        DataLossReport report = fixture.acceptDataLoss();
+
+        assertThat(report.losses()).singleElement().asString().contains("bytes at the end of shard 1 (events)");
+        assertThat(report.jobs())
+                .singleElement()
+                .satisfies(job -> assertThat(job.effect()).contains("has read at least"));
+        fixture.awaitReplication();
+        History refill = new History();
+        fixture.produceRecords(TOPIC, 4, refill);
+        if (suspended) {
+            fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+        assertEveryRecordIsProcessed(refill);
+    }
+
+    @Test
+    void abandoningTheLastMissingReplicaReportsTheLoss() {
+        fixture.submitJob(JOB);
+        loseNewestInput(false);
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor() == Wait.REPLICAS);
+        assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
+                .contains("node abandon");
+
+        fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, "log-0")));
+        assertThat(fixture.getStatus().lastDataLoss()).isNull();
+        fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, "log-1")));
+
+        assertThat(fixture.getStatus().lastDataLoss().losses())
+                .anyMatch(loss -> loss.contains("bytes at the end of shard 1"));
+        for (String nodeId : List.of("log-3", "log-4")) {
+            cluster.startLogNode(fixture.simulator.addHost(nodeId), nodeId);
+        }
+        fixture.awaitReplication();
+        fixture.produceRecords(TOPIC, 1, new History());
+    }
+
+    /** Leaves log-0 and log-1 stopped, and log-2 running without the last two seconds, which the job has read. */
+    private void loseNewestInput(boolean suspendJob) {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.getLogNode(2).killProcess();
+        fixture.produceRecords(TOPIC, 2, new History());
+        fixture.awaitJobProgress();
+        if (suspendJob) {
+            fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        fixture.runForSeconds(1);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        fixture.getLogNode(2).restartProcess();
+    }
+
+    /** Every record is a row of the unique topic, an exception, or a copy of another record's event. */
+    private void assertEveryRecordIsProcessed(History input) {
+        History output = new History();
+        fixture.readTopics(output);
+        Set<String> uniqueIds = output.listRecords(JOB + "-unique").stream()
+                .map(ShardLossTest::readEventId)
+                .collect(Collectors.toSet());
+        String exceptions = output.listRecords(JOB + "-exceptions").stream()
+                .map(ShardLossTest::readText)
+                .collect(Collectors.joining());
+        assertThat(input.listRecords(TOPIC))
+                .isNotEmpty()
+                .filteredOn(record -> !uniqueIds.contains(readEventId(record))
+                        && !exceptions.contains(
+                                "\"partition\":" + record.partition() + ",\"offset\":" + record.offset() + ","))
+                .map(record -> record.offset() + " at " + record.timestampMs() + ": " + readText(record))
+                .isEmpty();
+    }
+
+    private static String readEventId(LogRecord record) {
+        return readText(record).replaceFirst(".*\"event_id\": ?([^,}]*).*", "$1");
+    }
+
+    private static String readText(LogRecord record) {
+        return record.value() == null ? "" : new String(record.value(), StandardCharsets.UTF_8);
+    }
+}
