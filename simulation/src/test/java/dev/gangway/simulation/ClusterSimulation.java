@@ -126,8 +126,8 @@ final class ClusterSimulation {
         operator.submitJob(scenario.jobs().get(0));
         waitUntil("the first job is submitted", operator::isIdle, RECOVERY_TIMEOUT);
 
-        EventSource events =
-                new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies());
+        EventSource events = new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies())
+                .enableEvenKeys();
         for (int index = 0; index < scenario.steadyProducerCount(); index++) {
             startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
         }

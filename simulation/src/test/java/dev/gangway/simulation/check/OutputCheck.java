@@ -1,6 +1,7 @@
 package dev.gangway.simulation.check;
 
 import static dev.gangway.simulation.Invariants.require;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.protocol.admin.JobStatus;
@@ -13,7 +14,10 @@ import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
@@ -37,7 +41,10 @@ public final class OutputCheck {
         visibility.checkTopic(
                 history,
                 job.exceptionsTopic(),
-                row -> RowTimes.parseException(row).path("watermark").asLong() + 1);
+                row -> 1
+                        + (isMissingKeyRow(row)
+                                ? row.timestampMs()
+                                : RowTimes.parseException(row).path("watermark").asLong()));
         for (Job.Window window : job.windows()) {
             RecordDecoder decoder = job.createTimeDecoder(window.outputTopic());
             visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readWindowEnd(decoder, row));
@@ -51,7 +58,7 @@ public final class OutputCheck {
     private void checkRecount() {
         List<LogRecord> records = Stream.concat(
                         Stream.of(job.source().topic(), job.exceptionsTopic()), job.listRowTopics().stream())
-                .flatMap(topic -> history.listRecords(topic).stream())
+                .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())
                 .toList();
         RecountResult result = Recount.checkRecords(job, records);
         require(
@@ -66,20 +73,45 @@ public final class OutputCheck {
         for (LogRecord row : history.listRecords(job.exceptionsTopic())) {
             JsonNode exception = RowTimes.parseException(row);
             require(
-                    !history.isPunctual(
-                            job.source().topic(),
-                            exception.path("partition").asInt(),
-                            exception.path("offset").asLong()),
+                    isMissingKeyRow(row)
+                            || !history.isPunctual(
+                                    job.source().topic(),
+                                    exception.path("partition").asInt(),
+                                    exception.path("offset").asLong()),
                     "an active producer's record is not on time: %s",
                     exception);
         }
     }
 
-    /** A stage that an update added as a copy of the first one has exactly that one's rows from some window on. */
+    /** The remaining rows move up by the offsets of the removed ones, so any other gap stays. */
+    private List<LogRecord> removeMissingKeyRows(List<LogRecord> rows) {
+        Map<Integer, Long> removedCounts = new HashMap<>();
+        List<LogRecord> remaining = new ArrayList<>();
+        for (LogRecord row : rows) {
+            if (isMissingKeyRow(row)) {
+                removedCounts.merge(row.partition(), 1L, Long::sum);
+            } else {
+                long offset = row.offset() - removedCounts.getOrDefault(row.partition(), 0L);
+                remaining.add(
+                        new LogRecord(row.topic(), row.partition(), offset, row.timestampMs(), row.key(), row.value()));
+            }
+        }
+        return remaining;
+    }
+
+    /** Only the added stage, which the recount does not know, can lack its key. */
+    private boolean isMissingKeyRow(LogRecord row) {
+        return row.topic().equals(job.exceptionsTopic())
+                && RowTimes.parseException(row).path("reason").asText().equals("missing_key");
+    }
+
+    /** The stage that an update added has exactly the first stage's rows with even keys, from some window on. */
     private void checkAddedWindow(long stageStartMs) {
         String originalTopic = job.windows().get(0).outputTopic();
         RecordDecoder decoder = job.createTimeDecoder(originalTopic);
-        List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec));
+        List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec)).stream()
+                .map(OutputCheck::removeKeyPrefix)
+                .toList();
         // Every window that begins after the stage is due, so a stage that emits nothing fails.
         long lastAllowedStartMs = Math.min(stageStartMs, Recount.END_MS)
                 + JobShapes.MAX_WINDOW_MS
@@ -89,6 +121,7 @@ public final class OutputCheck {
                 .reduce(lastAllowedStartMs, Math::min);
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
                 .filter(row -> RowTimes.readWindowEnd(decoder, row) >= firstWindowEnd)
+                .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1)) % 2 == 0)
                 .toList();
         require(
                 sortValues(addedRows).equals(sortValues(expectedRows)),
@@ -96,6 +129,14 @@ public final class OutputCheck {
                 spec.name(),
                 addedRows.size(),
                 expectedRows.size());
+    }
+
+    /** A JSON row names its key field. */
+    private static LogRecord removeKeyPrefix(LogRecord row) {
+        byte[] value = new String(row.value(), ISO_8859_1)
+                .replace(JobShapes.EVEN_KEY_PREFIX, "")
+                .getBytes(ISO_8859_1);
+        return new LogRecord(row.topic(), row.partition(), row.offset(), row.timestampMs(), row.key(), value);
     }
 
     private static List<ByteBuffer> sortValues(List<LogRecord> rows) {

@@ -28,6 +28,7 @@ public final class EventSource {
     private final boolean restampsCopies;
     private final List<Event> recentEvents = new ArrayList<>();
     private long nextId;
+    private boolean writesEvenKeys;
 
     /** A record value. If it is {@code punctual}, only a failure can make it late. */
     public record Value(byte @Nullable [] bytes, boolean punctual) {}
@@ -39,6 +40,12 @@ public final class EventSource {
         this.restampsCopies = restampsCopies;
         this.random = random;
         this.format = format;
+    }
+
+    /** Adds the optional fields of {@link JobShapes#EVEN_KEY_PREFIX} to JSON values. Avro values always have them. */
+    public EventSource enableEvenKeys() {
+        writesEvenKeys = true;
+        return this;
     }
 
     /** No value has an event time after {@code timeMs}, so none moves the watermark past the producer's backlog. */
@@ -96,10 +103,16 @@ public final class EventSource {
         return event;
     }
 
+    private String formatEvenKey(String field, long key) {
+        return writesEvenKeys && key % 2 == 0 ? ",\"" + field + "\":" + key : "";
+    }
+
     private byte[] encodeEvent(Event event) {
         if (format == JobSpec.Format.JSON) {
             return ("{\"event_id\":\"" + event.id() + "\",\"card_id\":" + event.cardId() + ",\"merchant_id\":"
-                            + event.merchantId() + ",\"event_time\":" + event.timeMs() + "}")
+                            + event.merchantId() + ",\"event_time\":" + event.timeMs()
+                            + formatEvenKey("even_card_id", event.cardId())
+                            + formatEvenKey("even_merchant_id", event.merchantId()) + "}")
                     .getBytes(StandardCharsets.UTF_8);
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -109,6 +122,12 @@ public final class EventSource {
             encoder.writeLong(event.cardId());
             encoder.writeLong(event.merchantId());
             encoder.writeLong(event.timeMs());
+            for (long key : new long[] {event.cardId(), event.merchantId()}) {
+                encoder.writeIndex(key % 2 == 0 ? 1 : 0);
+                if (key % 2 == 0) {
+                    encoder.writeLong(key);
+                }
+            }
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

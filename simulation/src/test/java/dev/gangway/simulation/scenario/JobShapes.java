@@ -16,6 +16,10 @@ public final class JobShapes {
     public static final long MAX_CLOCK_SKEW_MS = 400;
     public static final long MAX_WINDOW_MS = 500;
     public static final long MAX_RETENTION_MS = 2_000;
+
+    /** Prefixes the name of an optional field that repeats a key only if it is even. */
+    public static final String EVEN_KEY_PREFIX = "even_";
+
     private static final long PRODUCER_TIMEOUT_MS = 2_000;
     private static final long FAILOVER_TIMEOUT_MS = 45_000;
     private static final String AVRO_SCHEMA = """
@@ -23,7 +27,9 @@ public final class JobShapes {
               {"name": "event_id", "type": "string"},
               {"name": "card_id", "type": "long"},
               {"name": "merchant_id", "type": "long"},
-              {"name": "event_time", "type": "long"}]}
+              {"name": "event_time", "type": "long"},
+              {"name": "even_card_id", "type": ["null", "long"]},
+              {"name": "even_merchant_id", "type": ["null", "long"]}]}
             """;
 
     private JobShapes() {}
@@ -79,19 +85,19 @@ public final class JobShapes {
                 jobName + "-counts-" + stageId);
     }
 
-    /** The output topic of the copy of the first window stage that an update adds. */
+    /** The output topic of the window stage that an update adds. */
     public static String getAddedTopic(JobSpec job) {
         return job.name() + "-added";
     }
 
-    /** Returns {@code job} with another parallelism, and with a copy of its first window stage if {@code addsWindow}. */
+    /** Returns {@code job} with another parallelism, and if {@code addsWindow} with a stage that counts as its first one does, but by a key that many events lack. */
     public static JobSpec createUpdate(JobSpec job, int parallelism, boolean addsWindow) {
         List<JobSpec.Window> windows = new ArrayList<>(job.windows());
         if (addsWindow && !windows.isEmpty()) {
             JobSpec.Window first = windows.get(0);
             windows.add(new JobSpec.Window(
                     windows.size() + 1,
-                    first.keyField(),
+                    EVEN_KEY_PREFIX + first.keyField(),
                     first.sizesMs(),
                     first.countFields(),
                     first.slideMs(),
