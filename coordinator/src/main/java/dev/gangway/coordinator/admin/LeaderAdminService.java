@@ -176,8 +176,15 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<List<JobStatus>> listJobs() {
         return CompletableFuture.completedFuture(store.getCommitted().getJobs().stream()
+                .filter(job -> !isWithdrawn(job.id()))
                 .map(jobReader::describeJob)
                 .toList());
+    }
+
+    /** A withdrawn job loses its topics one command before it is deleted. */
+    private boolean isWithdrawn(long jobId) {
+        var submission = store.getCommitted().getRequests().findSubmission(jobId);
+        return submission != null && submission.request().refusal() != null;
     }
 
     @Override
