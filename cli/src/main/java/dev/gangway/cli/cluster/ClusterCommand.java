@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,15 +96,24 @@ public final class ClusterCommand {
     void forceRecovery(@Mixin ClusterTarget target, @Mixin DataLossOption consent, @Mixin Output output)
             throws IOException {
         AdminClient client = target.createClient();
-        if (client.getCoordinatorStatuses().stream().anyMatch(CoordinatorStatus::leader)) {
+        List<CoordinatorStatus> coordinators = client.getCoordinatorStatuses();
+        if (coordinators.stream().anyMatch(CoordinatorStatus::leader)) {
             DataLossReport report =
                     client.acceptDataLoss(new AdminRequest.AcceptDataLoss(AdminClient.createRequestId()));
             output.printResult(report, () -> DataLossText.formatReport(report));
         } else {
             client.forceRecovery();
+            List<String> causes = coordinators.stream()
+                    .map(CoordinatorStatus::recoveryStatus)
+                    .filter(Objects::nonNull)
+                    .map(reason -> reason.split("; ", 2)[0])
+                    .distinct()
+                    .toList();
             output.printResult(
-                    Map.of("recovering", true),
-                    () -> "Recovery has begun; `cluster status` shows its end, or what else the cluster waits for.");
+                    Map.of("recovering", true, "causes", causes),
+                    () -> "The coordinators continue, and may lose metadata. Their status was: "
+                            + String.join("; ", causes)
+                            + ".\n`cluster status` shows the end of the recovery, or what else the cluster waits for.");
         }
     }
 

@@ -278,9 +278,12 @@ public final class LocalCluster {
     }
 
     private Optional<String> findWaitForLostData() {
-        ClusterStatus status = probeCoordinators().status();
+        CoordinatorProbe probe = probeCoordinators();
+        ClusterStatus status = probe.status();
         if (status == null) {
-            return Optional.empty();
+            return Optional.ofNullable(probe.error())
+                    .filter(error -> error.contains("--accept-data-loss"))
+                    .map(error -> "there is " + error);
         }
         return Optional.ofNullable(status.waitingFor())
                 .or(() -> status.shards().stream()

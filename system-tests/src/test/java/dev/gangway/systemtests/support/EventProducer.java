@@ -24,7 +24,7 @@ public final class EventProducer implements AutoCloseable {
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final AtomicLong nextId = new AtomicLong();
 
-    EventProducer(KafkaClients clients, String topic) {
+    public EventProducer(KafkaClients clients, String topic) {
         this.topic = topic;
         producer = clients.createProducer(Map.of());
         partitionCount = producer.partitionsFor(topic).size();
