@@ -73,7 +73,8 @@ final class VoterMaintenance {
         }
         lastStorageNs = System.nanoTime();
         incarnation.syncCommitRecord();
-        if (findRespondingMembers(self).count() > findHealthyPeers(self).size()) {
+        if (self.role() == ReplicaStatus.Role.LEADER
+                && findRespondingMembers(self).count() > findHealthyPeers(self).size()) {
             incarnation.repairSnapshot();
         }
     }

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  */
 final class WorkerProbes {
     /** Leaves time for a refusal within 2 s of the command's start. */
-    private static final long BASE_TIMEOUT_MS = 700;
+    private static final long BASE_TIMEOUT_MS = 500;
 
     /** On an overloaded host all answers are slow, so the timeout grows with the slowest one so far. */
     private static final int ROUND_TRIP_FACTOR = 4;
