@@ -102,16 +102,16 @@ class DamagedReplicasTest {
     void damagedSnapshotOfTheLeaderDoesNotBlockARejoin() throws IOException {
         String leaderId = cluster.waitForLeader().getNodeId();
         String restartedId = cluster.findOtherNodeId(leaderId);
-        for (String nodeId : cluster.getNodeIds()) {
-            for (Path snapshot : cluster.listFiles(nodeId, "snapshot.")) {
-                flipBit(snapshot);
-            }
-        }
+        Path snapshot = cluster.listFiles(leaderId, "snapshot.").get(0);
+        byte[] expectedContent = Files.readAllBytes(snapshot);
+        flipBit(snapshot);
 
         cluster.stopReplica(restartedId);
         cluster.startReplica(restartedId);
 
         cluster.waitUntilConverged();
+        // Without a repair, the replica rejoins only when failed attempts have added enough entries for a new snapshot.
+        assertThat(snapshot).hasBinaryContent(expectedContent);
     }
 
     @Test
