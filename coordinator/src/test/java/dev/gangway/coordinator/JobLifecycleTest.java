@@ -19,6 +19,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,7 +156,8 @@ class JobLifecycleTest {
         assertThat(job.metrics().commitLatency().p50Ms()).isBetween(0.1, 5.0);
         assertThat(job.stages()).extracting(JobStatus.Stage::rowCount).containsExactly(0L, 14L, 0L);
         assertThat(job.watermarkHolder())
-                .isEqualTo(new JobStatus.WatermarkHolder(0, 500, job.workers().get(0), 42L));
+                .isEqualTo(new JobStatus.WatermarkHolder(
+                        0, 500, job.workers().get(0), 42L, new WatermarkHold(WatermarkHold.STEADY_PRODUCER, 550, 42L)));
     }
 
     @Test

@@ -5,7 +5,6 @@ import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_SHARD;
 import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.ProduceResult;
@@ -130,28 +129,6 @@ class ProducerTest {
         assertThat(cluster.readAll(INPUT_TOPIC, 0))
                 .extracting(batch -> (batch.attributes() & RecordBatches.ALL_PARTITIONS_FLAG) != 0)
                 .containsExactly(false, true, false);
-    }
-
-    @Test
-    void flagsBatchesUntilProducerReturnsToAnotherShardsNewLeader() {
-        cluster.produceBatch(1, 3, TestBatches.createBatch(5, 0, 0, 1, 0, 0, 0));
-        produceBatch(0, 0, 1);
-        String newLeader = cluster.getNodeIds().stream()
-                .filter(id -> !id.equals(cluster.findLeader(INPUT_TOPIC, 0))
-                        && !id.equals(cluster.findLeader(INPUT_TOPIC, 3)))
-                .findFirst()
-                .orElseThrow();
-        cluster.getCoordinator().appointLeader(FakeCoordinator.findInputShard(3), newLeader);
-        cluster.runForMs(12_000);
-        produceBatch(0, 1, 1);
-        cluster.produceBatch(2, 0, TestBatches.createBatch(6, 0, 0, 1, 0, 0, 0));
-        cluster.produceBatch(1, 3, TestBatches.createBatch(5, 0, 1, 1, 0, 0, 0));
-        cluster.runForMs(300);
-        produceBatch(0, 2, 1);
-
-        assertThat(cluster.readAll(INPUT_TOPIC, 0))
-                .extracting(batch -> (batch.attributes() & RecordBatches.ABSENT_PRODUCER_FLAG) != 0)
-                .containsExactly(false, true, false, false);
     }
 
     @Test

@@ -32,5 +32,10 @@ public interface Connection {
 
         /** The peer closed the connection, or it failed. Called at most once. */
         void onClose();
+
+        /** Replaces {@link #onClose} if the peer's host has answered that no process listens at the address. */
+        default void onRefusal() {
+            onClose();
+        }
     }
 }

@@ -59,7 +59,9 @@ final class ProcessNetwork implements Network {
         SimulatedNetwork.Binding binding = network.findLiveBinding(address);
         if (reachable && binding != null) {
             binding.owner().acceptConnection(connection, binding.acceptor());
-        } else if (reachable || remoteHost == null || process.getNanoTime() >= deadlineNs) {
+        } else if (reachable) {
+            connection.refuseConnection();
+        } else if (remoteHost == null || process.getNanoTime() >= deadlineNs) {
             connection.failConnection();
         } else {
             process.scheduleTask(

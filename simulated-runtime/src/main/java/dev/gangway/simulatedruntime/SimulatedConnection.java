@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,10 +125,19 @@ final class SimulatedConnection implements Connection {
 
     /** This end observes a reset. */
     void failConnection() {
+        failConnection(Listener::onClose);
+    }
+
+    /** No process listens at the address. */
+    void refuseConnection() {
+        failConnection(Listener::onRefusal);
+    }
+
+    private void failConnection(Consumer<Listener> notification) {
         failed = true;
         framesInFlight.clear();
         receivedFrames.clear();
-        process.scheduleTask(network.sampleDelayNs(), this::closeAndNotify);
+        process.scheduleTask(network.sampleDelayNs(), () -> closeAndNotify(notification));
     }
 
     void retransmitFrames() {
@@ -192,7 +202,7 @@ final class SimulatedConnection implements Connection {
             Objects.requireNonNull(peer).undeliveredBytes -= segment.getByteCount();
             byte[] payload = segment.payload();
             if (payload == null || payload.length > Network.MAX_FRAME_BYTES || !tryDeliverFrame(payload)) {
-                closeAndNotify();
+                closeAndNotify(Listener::onClose);
             }
         }
     }
@@ -209,10 +219,10 @@ final class SimulatedConnection implements Connection {
         }
     }
 
-    private void closeAndNotify() {
+    private void closeAndNotify(Consumer<Listener> notification) {
         if (open) {
             close();
-            Objects.requireNonNull(listener).onClose();
+            notification.accept(Objects.requireNonNull(listener));
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
 import java.time.Instant;
 import java.util.List;
@@ -64,9 +65,11 @@ final class JobText {
                 .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
         JobStatus.WatermarkHolder holder = job.watermarkHolder();
         if (holder != null) {
-            String producer = holder.producerId() == null ? "" : ", producer " + holder.producerId();
-            summary.addRow(
-                    "Watermark held by:", "partition " + holder.partition() + " on " + holder.worker() + producer);
+            WatermarkHold hold = holder.hold();
+            String wait = hold == null
+                    ? ""
+                    : ", which has waited since " + formatWatermark(hold.sinceMs()) + " for " + hold.describeWait();
+            summary.addRow("Watermark held by:", "partition " + holder.partition() + " on " + holder.worker() + wait);
         }
         if (job.metrics() != null) {
             addMetrics(summary, job.metrics());
@@ -102,6 +105,12 @@ final class JobText {
                         String.format(Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
                 .addRow("Steps, P50/P99 ms:", formatSteps(metrics))
                 .addRow("State size:", ByteSize.formatBytes(metrics.stateBytes()));
+        if (metrics.coveringOutOfOrdernessMs() != null) {
+            summary.addRow(
+                    "Late events:",
+                    "max_out_of_orderness: " + metrics.coveringOutOfOrdernessMs()
+                            + "ms would have covered those of this attempt");
+        }
     }
 
     private static String formatSteps(JobMetrics metrics) {

@@ -46,7 +46,9 @@ final class CsvInput {
             requiredFields.add(deduplicate.keyField());
         }
         job.windows().forEach(window -> requiredFields.add(window.keyField()));
-        requiredFields.add(job.source().eventTimeField());
+        if (job.source().eventTimeField() != null) {
+            requiredFields.add(job.source().eventTimeField());
+        }
         knownFields.addAll(requiredFields);
         String schema = job.source().schema();
         if (schema != null) {

@@ -49,7 +49,7 @@ final class LocalSource implements RowSink, EventSink {
     LocalSource(JobSpec job, EventSink downstream) {
         this.job = job;
         this.downstream = downstream;
-        exceptionRows = new ExceptionRows(job.source().eventTimeField());
+        exceptionRows = new ExceptionRows(job.source().describeEventTime());
         source = new SourceOperator(LocalStages.createLocalJob(job, job.source().format()), this);
         codec = new ValueCodec(
                 new TopicSchema(job.source().format(), job.source().schema()));

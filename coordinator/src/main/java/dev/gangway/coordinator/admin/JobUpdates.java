@@ -12,6 +12,9 @@ import java.util.function.Function;
 
 /** The rules of {@code job update}: parallelism may change, and window stages may be added or removed. */
 final class JobUpdates {
+    /** The default of release 0.2.0. A job keeps it if its unchanged file now yields the current default. */
+    private static final long FORMER_FAILOVER_TIMEOUT_MS = 45_000;
+
     private JobUpdates() {}
 
     /** Returns {@code update} with the job's key group count and stage ids, or refuses it by field name. */
@@ -52,11 +55,16 @@ final class JobUpdates {
                 old,
                 update,
                 source -> Optional.ofNullable(source.schema()).map(AvroSchemas::parseSchema));
-        requireEqual("source.event_time", old, update, JobSpec.Source::eventTimeField);
+        requireEqual("source.event_time", old, update, source -> Optional.ofNullable(source.eventTimeField()));
         requireEqual("source.max_out_of_orderness", old, update, JobSpec.Source::maxOutOfOrdernessMs);
         requireEqual("source.max_clock_skew", old, update, JobSpec.Source::maxClockSkewMs);
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
-        requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
+        requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
+        requireEqual("source.reconnect_timeout", old, update, JobSpec.Source::reconnectTimeoutMs);
+        if (old.failoverTimeoutMs() != FORMER_FAILOVER_TIMEOUT_MS
+                || update.failoverTimeoutMs() != JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS) {
+            requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
+        }
         requireEqual("source.mode", old, update, JobSpec.Source::mode);
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }

@@ -73,7 +73,16 @@ public final class AttemptMetrics {
                 commitLatenciesNs.summarizeLatency(NS_PER_MS),
                 outputLatenciesMs.summarizeLatency(1),
                 steps.summarizeSteps(),
-                findSlowestWorker());
+                findSlowestWorker(),
+                findCoveringOutOfOrdernessMs());
+    }
+
+    private @Nullable Long findCoveringOutOfOrdernessMs() {
+        long latenessMs = samples.values().stream()
+                .mapToLong(sample -> sample.metrics().maxLatenessMs())
+                .max()
+                .orElse(0);
+        return latenessMs == 0 ? null : deployment.spec().source().maxOutOfOrdernessMs() + latenessMs;
     }
 
     /** Whether records have recently arrived. */
@@ -176,7 +185,8 @@ public final class AttemptMetrics {
                 metrics.slowestPartition(),
                 metrics.slowestPartitionWatermark(),
                 getWorkerId(memberIndex),
-                metrics.holdingProducerId() == -1 ? null : metrics.holdingProducerId());
+                metrics.hold() == null ? null : metrics.hold().producerId(),
+                metrics.hold());
     }
 
     private @Nullable String findSlowestWorker() {

@@ -5,12 +5,14 @@ import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.job.WatermarkHold;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Renders {@code /metrics}. Every coordinator reports itself, and the active one reports the whole cluster. */
 @SuppressWarnings("LongDoubleConversion") // Prometheus samples are doubles.
@@ -99,11 +101,23 @@ final class MetricsPage {
                 "job_requested_parallelism", "Tasks per stage in the job file", labels, job.requestedParallelism());
         if (job.metrics() != null) {
             addMeasurements(metrics, labels, job.metrics());
+            addHold(metrics, labels, job.watermarkHolder());
             for (JobStatus.Stage stage : job.stages()) {
                 Labels stageLabels = labels.add("stage", Integer.toString(stage.stageId()))
                         .add("topic", Objects.requireNonNullElse(stage.outputTopic(), ""));
                 metrics.addCounter("job_rows", "Rows written in the current attempt", stageLabels, stage.rowCount());
             }
+        }
+    }
+
+    private static void addHold(MetricCollector metrics, Labels labels, JobStatus.@Nullable WatermarkHolder holder) {
+        WatermarkHold hold = holder == null ? null : holder.hold();
+        if (hold != null) {
+            metrics.addGauge(
+                    "job_watermark_hold_start_time_seconds",
+                    "Since when the cause has held the watermark",
+                    labels.add("cause", hold.cause()),
+                    hold.sinceMs() / 1e3);
         }
     }
 
@@ -124,6 +138,13 @@ final class MetricsPage {
                         "Input records in the current attempt",
                         labels.add("class", recordClass),
                         count));
+        if (job.coveringOutOfOrdernessMs() != null) {
+            metrics.addGauge(
+                    "job_covering_out_of_orderness_seconds",
+                    "The max_out_of_orderness that would have covered the late events of the current attempt",
+                    labels,
+                    job.coveringOutOfOrdernessMs() / 1e3);
+        }
         metrics.addCounter("job_duplicates", "Copies dropped in the current attempt", labels, job.duplicateCount());
         metrics.addGauge("job_input_lag_records", "Input records that the job has not read", labels, job.inputLag());
         metrics.addGauge(

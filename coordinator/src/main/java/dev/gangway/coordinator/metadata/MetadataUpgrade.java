@@ -3,6 +3,7 @@ package dev.gangway.coordinator.metadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.protocol.job.JobSpec;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
 final class MetadataUpgrade {
@@ -22,6 +23,11 @@ final class MetadataUpgrade {
             }
         }
         if (version < 3) {
+            for (JsonNode source : record.findParents("failoverTimeoutMs")) {
+                ((ObjectNode) source)
+                        .put("retryTimeoutMs", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS)
+                        .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS);
+            }
             for (JsonNode shard : record.findParents("foundingIncarnations")) {
                 ((ObjectNode) shard).put("replicaSetVersion", 0).putArray("learners");
                 ((ObjectNode) shard).set("targetReplicas", shard.get("replicas"));

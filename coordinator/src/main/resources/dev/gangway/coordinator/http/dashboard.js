@@ -33,7 +33,9 @@ function describeWatermarkHolder(holder) {
   if (holder === null) {
     return '';
   }
-  return `held by partition ${holder.partition}${holder.producer_id === null ? '' : `, producer ${holder.producer_id}`}`;
+  const cause = holder.hold === null ? '' : ` (${holder.hold.cause.replaceAll('_', ' ')})`;
+  const producer = holder.producer_id === null ? '' : `, producer ${holder.producer_id}`;
+  return `held by partition ${holder.partition}${producer}${cause}`;
 }
 
 function createTiles(job) {

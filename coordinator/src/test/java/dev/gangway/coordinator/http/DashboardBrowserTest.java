@@ -42,7 +42,7 @@ class DashboardBrowserTest {
                             "2M/s",
                             "wait 14%",
                             "connection closed");
-            assertThat(page).contains("class=\"restart\"", "held by partition 17, producer 4");
+            assertThat(page).contains("class=\"restart\"", "held by partition 17, producer 4 (backlog)");
             assertThat(page).contains("&lt;img src=x", "<title>Gangway</title>").doesNotContain("<img");
         }
     }

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.WatermarkHold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +108,8 @@ final class StatusFixtures {
                 new JobMetrics.Latency(9, 21, 30),
                 outputLatency,
                 Map.of("append", new JobMetrics.Latency(4, 9, 12)),
-                "worker-12");
+                "worker-12",
+                180L);
         List<JobStatus.Stage> stages = List.of(
                 new JobStatus.Stage(0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100),
                 new JobStatus.Stage(1, "window", "card_id", "card-counts", recordCount * 98 / 100),
@@ -130,7 +132,12 @@ final class StatusFixtures {
                 List.of("worker-0"),
                 1,
                 List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", 640L)),
-                new JobStatus.WatermarkHolder(17, 1_800_000_000_000L, "worker-17", 4L),
+                new JobStatus.WatermarkHolder(
+                        17,
+                        1_800_000_000_000L,
+                        "worker-17",
+                        4L,
+                        new WatermarkHold(WatermarkHold.BACKLOG, 1_800_000_000_050L, 4L)),
                 metrics);
     }
 }

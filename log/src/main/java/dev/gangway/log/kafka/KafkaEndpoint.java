@@ -52,7 +52,7 @@ public final class KafkaEndpoint {
         apis.addHandler(ApiKeys.INIT_PRODUCER_ID, 1, produceHandler::handleInitProducerId);
         apis.addHandler(ApiKeys.FETCH, 11, fetchHandler::handleFetch);
         apis.addHandler(ApiKeys.LIST_OFFSETS, 5, new ListOffsetsHandler(service, views)::handleListOffsets);
-        apis.addHandler(ApiKeys.METADATA, 8, new MetadataHandler(views)::handleMetadata);
+        apis.addHandler(ApiKeys.METADATA, 8, new MetadataHandler(service, views, loop)::handleMetadata);
         apis.addHandler(ApiKeys.CREATE_TOPICS, 4, topicAdminHandler::handleCreateTopics);
         apis.addHandler(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
         apis.addHandler(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
@@ -71,6 +71,7 @@ public final class KafkaEndpoint {
     /** Call on the event loop. */
     public void start() {
         service.setShardListener(fetchHandler::onShardChanged);
+        service.setRejoinListener(server::closeConnections);
         server.startListener(listenAddress);
     }
 }

@@ -28,7 +28,8 @@ public final class SegmentIndex {
             LogEvent.Kind.PRODUCER_CLOSED,
             LogEvent.Kind.OUTAGE,
             LogEvent.Kind.PRODUCER_PAUSED,
-            LogEvent.Kind.PRODUCER_RESUMED);
+            LogEvent.Kind.PRODUCER_RESUMED,
+            LogEvent.Kind.FAULTS);
 
     private final long basePosition;
     private final long dataPosition;
@@ -177,7 +178,7 @@ public final class SegmentIndex {
         output.writeInt(events.size());
         for (LogEvent event : events) {
             output.writeByte(EVENT_KINDS.indexOf(event.kind()));
-            output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.producerId());
+            output.writeLong(event.timeMs()).writeLong(event.sinceMs()).writeLong(event.value());
         }
         Envelope.sealBuffer(output);
         summaryBytes = output.writerIndex();

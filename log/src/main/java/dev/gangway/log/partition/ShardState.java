@@ -78,7 +78,11 @@ public final class ShardState {
 
     private List<LogEvent> readEvents(ByteBuf body, long timeMs, int formatVersion) {
         List<LogEvent> events = new ArrayList<>();
-        if (body.readBoolean()) {
+        if (formatVersion >= 4) {
+            for (long report : Buffers.readLongs(body)) {
+                events.add(new LogEvent(LogEvent.Kind.FAULTS, timeMs, clockMs, report));
+            }
+        } else if (body.readBoolean()) {
             events.add(new LogEvent(LogEvent.Kind.OUTAGE, timeMs, clockMs, -1));
         }
         long[] closedProducerIds = Buffers.readLongs(body);

@@ -30,6 +30,9 @@ final class PeerConnection implements Connection.Listener {
         void onMessage(PeerMessage message, ByteBuf payload);
 
         void onDisconnect();
+
+        /** Follows a disconnect that shows that the peer's process has ended, while its host is reachable. */
+        default void onPeerEnd() {}
     }
 
     PeerConnection(LocalNode node, String peerId, Listener listener) {
@@ -85,7 +88,7 @@ final class PeerConnection implements Connection.Listener {
     void closeConnection() {
         if (connection != null) {
             connection.close();
-            onClose();
+            handleDisconnect();
         }
     }
 
@@ -97,6 +100,20 @@ final class PeerConnection implements Connection.Listener {
 
     @Override
     public void onClose() {
+        boolean answered = lastMessageNs - connectNs > 0;
+        handleDisconnect();
+        if (answered) {
+            listener.onPeerEnd();
+        }
+    }
+
+    @Override
+    public void onRefusal() {
+        handleDisconnect();
+        listener.onPeerEnd();
+    }
+
+    private void handleDisconnect() {
         connection = null;
         listener.onDisconnect();
     }

@@ -4,6 +4,7 @@ import dev.gangway.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages between log nodes. The first message of a connection gives it one of three purposes: a leader's session with
@@ -61,27 +62,11 @@ public sealed interface PeerMessage {
 
     record SegmentList(long[] bases) implements PeerMessage {}
 
-    record Ping(long sentNs) implements PeerMessage {}
+    /** {@code refusal} is set in the additional ping that announces it. */
+    record Ping(long sentNs, NodeReport.@Nullable Refusal refusal) implements PeerMessage {}
 
-    /**
-     * A node's status.
-     *
-     * @param availableShardIds the input shards that it leads and that accept producers' batches
-     * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one
-     *     broken link is not taken for an outage
-     * @param absentProducerIds the producers that have not returned to an input shard since it became the leader;
-     *     sorted
-     * @param relayedProducerIds the {@code absentProducerIds} of other nodes; sorted
-     */
-    record Pong(
-            long pingSentNs,
-            long wallClockMs,
-            int[] availableShardIds,
-            int[] relayedShardIds,
-            long[] absentProducerIds,
-            long[] relayedProducerIds,
-            SpaceReport space)
-            implements PeerMessage {}
+    /** A node's status. */
+    record Pong(long pingSentNs, long wallClockMs, NodeReport report, SpaceReport space) implements PeerMessage {}
 
     /** Takes ownership of {@code payload}. */
     static ByteBuf encodeFrame(PeerMessage message, ByteBufAllocator allocator, ByteBuf payload) {

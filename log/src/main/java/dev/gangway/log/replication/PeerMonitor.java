@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pings every other log node on each tick, and keeps its newest status. */
@@ -15,6 +16,7 @@ public final class PeerMonitor {
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;
+    private final Consumer<String> endListener;
     private final Map<String, Peer> peers = new TreeMap<>();
 
     private final class Peer implements PeerConnection.Listener {
@@ -44,10 +46,16 @@ public final class PeerMonitor {
 
         @Override
         public void onDisconnect() {}
+
+        @Override
+        public void onPeerEnd() {
+            endListener.accept(id);
+        }
     }
 
-    /** {@code listener} receives each answer with the id of its sender. */
-    public PeerMonitor(LocalNode node, BiConsumer<String, PeerMessage.Pong> listener) {
+    /** {@code listener} receives each answer with the id of its sender, and {@code endListener} each peer whose process has ended. */
+    public PeerMonitor(LocalNode node, BiConsumer<String, PeerMessage.Pong> listener, Consumer<String> endListener) {
+        this.endListener = endListener;
         this.node = node;
         this.listener = listener;
     }
@@ -73,9 +81,13 @@ public final class PeerMonitor {
         peers.values().forEach(this::sendPing);
     }
 
+    public void pingPeers(NodeReport.Refusal refusal) {
+        peers.values().forEach(peer -> peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), refusal)));
+    }
+
     private void sendPing(Peer peer) {
         peer.connection.maintainConnection();
-        peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime()));
+        peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
     }
 
     public List<String> findUnreachablePeers() {

@@ -1,5 +1,7 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.fault.FaultReporter;
+import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardState;
@@ -13,42 +15,34 @@ import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.log.storage.Buffers;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
  * Builds the entries of an input shard during one term: producers' batches, clock entries and log events.
  *
  * <p>Invariant: the clock advances only in {@link #advanceClock}, which first writes the events that are due. So an
- * event's time is above that of every earlier entry, and no reader sees a time inside an outage before its event.
+ * event's time is above that of every earlier entry, and no reader sees a time inside a fault before its event.
  */
 final class InputWriter {
     private static final long MAX_CLOCK_AGE_NS = TimeUnit.MILLISECONDS.toNanos(4);
-    private static final long OUTAGE_REPEAT_MS = 100;
 
     private final LocalNode node;
     private final Leader leader;
     private final ShardState state;
     private final int topicId;
     private final MedianClock clock;
-    private final OutageDetector outages;
-    private final ProducerAppendTimes activity;
-    private final AbsentProducers absentProducers;
-
-    /** The last append time of each producer that appended shortly before this term, and has sent nothing in it. */
-    private final Map<Long, Long> absentProducerTimesMs;
+    private final FaultReporter faults;
+    private final ProducerMonitor producers;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
-    private boolean outageDue = true;
-    private long seenDisruptionCount;
-    private long lastOutageNs;
     private long lastAdvanceNs;
     private boolean refreshing;
 
@@ -57,15 +51,23 @@ final class InputWriter {
     InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId) {
         node = services.node();
         clock = services.clock();
-        outages = services.outages();
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
-        activity = new ProducerAppendTimes(topic, shardId);
-        absentProducers = services.absentProducers();
-        absentProducerTimesMs = state.getProducers().findLastAppendTimes(AbsentProducers.MAX_PRODUCER_COUNT);
-        lastOutageNs = node.getNanoTime();
-        lastAdvanceNs = lastOutageNs - MAX_CLOCK_AGE_NS;
+        producers = new ProducerMonitor(topic, shardId);
+        long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
+        faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
+        if (hasRecords(topic, shardId)) {
+            faults.recordAppend();
+        }
+        lastAdvanceNs = node.getNanoTime() - MAX_CLOCK_AGE_NS;
+    }
+
+    private boolean hasRecords(TopicInfo topic, int shardId) {
+        PartitionTable partitions = state.getPartitions();
+        return IntStream.range(0, topic.partitionCount())
+                .filter(partition -> topic.findShardId(partition) == shardId)
+                .anyMatch(partition -> partitions.getNextOffset(partitions.findSlot(topicId, partition)) > 0);
     }
 
     /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
@@ -93,11 +95,8 @@ final class InputWriter {
         int bodyBytes = 0;
         for (ProducedBatch batch : batches) {
             bodyBytes += PartitionTable.BATCH_PREFIX_BYTES + batch.data().readableBytes();
-            if (!absentProducerTimesMs.isEmpty()) {
-                absentProducerTimesMs.remove(
-                        batch.data().getLong(batch.data().readerIndex() + RecordBatches.PRODUCER_ID_OFFSET));
-            }
         }
+        faults.recordAppend();
         long timeMs = advanceClock();
         ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
         List<Answer> refusals = new ArrayList<>();
@@ -143,10 +142,8 @@ final class InputWriter {
         }
         int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.LEADER_FLAGS)
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
-        attributes |= activity.recordAppend(producerId, connectionId, partition, timeMs);
-        if (absentProducers.isAbsent(producerId)) {
-            attributes |= RecordBatches.ABSENT_PRODUCER_FLAG;
-        }
+        int baseSequence = entry.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
+        attributes |= producers.recordAppend(producerId, baseSequence, connectionId, partition, timeMs);
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
@@ -160,7 +157,7 @@ final class InputWriter {
     }
 
     void closeConnection(long connectionId) {
-        closedProducerIds.addAll(activity.removeProducers(connectionId));
+        closedProducerIds.addAll(producers.removeProducers(connectionId));
     }
 
     /** Returns the time of the next entry. */
@@ -170,50 +167,34 @@ final class InputWriter {
         if (timeMs <= previousMs) {
             return previousMs;
         }
-        // A new shard has had no producer to delay.
-        boolean outage = checkOutage() && previousMs != 0;
-        ProducerAppendTimes.Transitions transitions = activity.advanceClock(timeMs);
-        if (outage || !closedProducerIds.isEmpty() || !transitions.isEmpty()) {
-            ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64).writeBoolean(outage);
-            writeProducerIds(entry, closedProducerIds);
-            writeProducerIds(entry, transitions.resumedProducerIds());
-            writeProducerIds(entry, transitions.pausedProducerIds());
+        FaultReport report = faults.pollReport();
+        ProducerMonitor.Transitions transitions = producers.advanceClock(timeMs);
+        if (report != null || !closedProducerIds.isEmpty() || !transitions.isEmpty()) {
+            ByteBuf entry = leader.allocateEntry(EntryType.EVENTS, 64);
+            writeLongs(entry, report == null ? List.of() : List.of(report.encodeReport()));
+            writeLongs(entry, closedProducerIds);
+            writeLongs(entry, transitions.resumedProducerIds());
+            writeLongs(entry, transitions.pausedProducerIds());
             closedProducerIds.clear();
             leader.appendEntry(entry, timeMs, FlushPolicy.IMMEDIATE);
         }
         lastAdvanceNs = node.getNanoTime();
-        if (outageDue) {
-            outageDue = false;
-            lastOutageNs = lastAdvanceNs;
-        }
         return timeMs;
     }
 
-    private static void writeProducerIds(ByteBuf entry, List<Long> producerIds) {
-        Buffers.writeLongs(
-                entry, producerIds.stream().mapToLong(Long::longValue).toArray());
-    }
-
-    private boolean checkOutage() {
-        boolean repeatDue = node.getElapsedMs(lastOutageNs) >= OUTAGE_REPEAT_MS;
-        outageDue |= seenDisruptionCount != outages.getDisruptionCount()
-                || (repeatDue && (outages.isPaused() || outages.isOutage(topicId)));
-        seenDisruptionCount = outages.getDisruptionCount();
-        return outageDue;
+    private static void writeLongs(ByteBuf entry, List<Long> values) {
+        Buffers.writeLongs(entry, values.stream().mapToLong(Long::longValue).toArray());
     }
 
     /** Writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
     void handleTick() {
-        if ((checkOutage() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
+        if (producers.pollIrregularProducer()) {
+            faults.recordIrregularProducer();
+        }
+        if ((faults.isReportDue() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
             advanceClock();
         }
-        activity.removeIdleProducers(state.getClockMs());
-        long oldestTimeMs = clock.getTimeMs() - AbsentProducers.TIMEOUT_MS;
-        absentProducerTimesMs.values().removeIf(timeMs -> timeMs < oldestTimeMs);
-    }
-
-    LongStream streamAbsentProducerIds() {
-        return absentProducerTimesMs.keySet().stream().mapToLong(Long::longValue);
+        producers.removeIdleProducers(state.getClockMs());
     }
 
     /**

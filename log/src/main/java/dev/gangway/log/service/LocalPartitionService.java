@@ -4,6 +4,7 @@ import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.NodeReport;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -23,14 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the Kafka endpoint from the shards that this node leads. */
 final class LocalPartitionService implements PartitionService {
+    private final NodeServices services;
     private final LocalNode node;
     private final ShardRegistry shards;
     private final CoordinatorRequests coordinatorRequests;
     private final NavigableSet<Integer> changedShardIds = new TreeSet<>();
     private IntConsumer shardListener = shardId -> {};
 
-    LocalPartitionService(LocalNode node, ShardRegistry shards, CoordinatorRequests coordinatorRequests) {
-        this.node = node;
+    LocalPartitionService(NodeServices services, ShardRegistry shards, CoordinatorRequests coordinatorRequests) {
+        this.services = services;
+        node = services.node();
         this.shards = shards;
         this.coordinatorRequests = coordinatorRequests;
     }
@@ -63,23 +66,25 @@ final class LocalPartitionService implements PartitionService {
                         .add(batch);
             }
         }
-        batchesByShardId.forEach((shardId, shardBatches) -> produceToShard(connectionId, shardId, shardBatches));
+        batchesByShardId.forEach(
+                (shardId, shardBatches) -> produceToShard(connectionId, topicId, shardId, shardBatches));
     }
 
-    private void produceToShard(long connectionId, int shardId, List<ProducedBatch> batches) {
+    private void produceToShard(long connectionId, int topicId, int shardId, List<ProducedBatch> batches) {
         Shard shard = shards.findShard(shardId);
         Leader leader = shard == null ? null : shard.getServingLeader();
         InputWriter writer = shard == null ? null : shard.getInputWriter();
         if (shard == null || leader == null || writer == null || !leader.hasCapacity()) {
-            refuseBatches(batches, Status.NOT_LEADER);
+            refuseBatches(topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
-            refuseBatches(batches, Status.NO_SPACE);
+            refuseBatches(topicId, batches, Status.NO_SPACE);
         } else {
             writer.appendBatches(connectionId, batches);
         }
     }
 
-    private static void refuseBatches(List<ProducedBatch> batches, Status status) {
+    private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
+        services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE));
         batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 
@@ -160,6 +165,16 @@ final class LocalPartitionService implements PartitionService {
                         Status.OK, batches.get(0).baseOffset(), batches.get(0).timestampMs()));
             }
         });
+    }
+
+    @Override
+    public boolean isFailingOver(int topicId) {
+        return services.faults().isFailingOver(topicId);
+    }
+
+    @Override
+    public void setRejoinListener(Runnable listener) {
+        services.faults().setRejoinListener(listener);
     }
 
     @Override

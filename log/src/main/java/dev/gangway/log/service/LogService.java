@@ -52,7 +52,7 @@ public final class LogService implements CoordinatorSession.Listener {
         shards = new ShardRegistry(services, disk, config, this::handleShardChange);
         coordinator = new CoordinatorClient(environment, config.coordinators(), this);
         coordinatorRequests = new CoordinatorRequests(node, coordinator);
-        partitionService = new LocalPartitionService(node, shards, coordinatorRequests);
+        partitionService = new LocalPartitionService(services, shards, coordinatorRequests);
     }
 
     /** Reads the data directory and binds the port. It writes nothing before the first assignment. */
@@ -65,6 +65,7 @@ public final class LogService implements CoordinatorSession.Listener {
                 .network()
                 .listen(config.address(), connection -> new InboundConnection(node, connection, shards, metadataStore));
         coordinator.start();
+        services.faults().start();
         node.getLoop().executeTask(this::handleTick);
     }
 
@@ -131,7 +132,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.clock().setNodeCount(topology.nodes().size());
         services.clock().updateOffset();
         services.peers().updatePeers();
-        services.outages().updateTopology();
+        services.faults().updateTopology();
         shards.applyAssignment(assignment);
     }
 

@@ -47,6 +47,12 @@ public interface PartitionService {
     /** Finds the first visible batch with a timestamp of at least {@code timestampMs}. */
     void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback);
 
+    /** Whether the topology still names a failed node as a leader of an input topic, and will probably change soon. */
+    boolean isFailingOver(int topicId);
+
+    /** {@code listener} runs when this node has returned from a network partition. */
+    void setRejoinListener(Runnable listener);
+
     /** {@code listener} receives a shard id whenever that shard's visible data or leadership has changed. */
     void setShardListener(IntConsumer listener);
 

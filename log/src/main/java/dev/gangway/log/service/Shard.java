@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shard {
     private static final long RETENTION_INTERVAL_MS = 200;
+    private static final long MAX_AVAILABLE_STALL_MS = 1_000;
 
     private final NodeServices services;
     private final Replica replica;
@@ -163,14 +164,13 @@ final class Shard {
         return electedLeader == null && replica.getLeader() != null;
     }
 
-    /** Whether this is an input shard that accepts batches and commits them promptly. */
+    /** Whether this is an input shard that accepts batches, space permitting, and commits them. */
     boolean isAvailableToProducers() {
         Leader leader = getServingLeader();
         return inputWriter != null
-                && hasSpace
                 && leader != null
                 && leader.hasCapacity()
-                && leader.getStalledMs() < OutageDetector.THRESHOLD_MS / 2;
+                && leader.getStalledMs() < MAX_AVAILABLE_STALL_MS;
     }
 
     boolean hasPartition(int topicId, int partition) {

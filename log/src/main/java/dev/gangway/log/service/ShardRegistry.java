@@ -174,8 +174,7 @@ final class ShardRegistry implements PeerHandler.Node {
 
     void handleTick() {
         services.budget().updateUsage(getReplicas());
-        services.outages().updateAvailability(findAvailableShardIds());
-        services.absentProducers().updateReports(findAbsentProducerIds());
+        services.faults().handleTick(findAvailableShardIds());
         shards.values().forEach(Shard::handleTick);
         divideCache();
     }
@@ -189,29 +188,22 @@ final class ShardRegistry implements PeerHandler.Node {
         }
     }
 
-    private int[] findAvailableShardIds() {
+    private List<Integer> findAvailableShardIds() {
         return shards.values().stream()
                 .filter(Shard::isAvailableToProducers)
-                .mapToInt(shard -> shard.getInfo().id())
-                .toArray();
-    }
-
-    private long[] findAbsentProducerIds() {
-        return AbsentProducers.sortAndLimit(shards.values().stream()
-                .map(Shard::getInputWriter)
-                .filter(Objects::nonNull)
-                .flatMapToLong(InputWriter::streamAbsentProducerIds));
+                .map(shard -> shard.getInfo().id())
+                .toList();
     }
 
     @Override
     public PeerMessage.Pong answerPing(PeerMessage.Ping ping) {
+        if (ping.refusal() != null) {
+            services.faults().recordRefusal(ping.refusal());
+        }
         return new PeerMessage.Pong(
                 ping.sentNs(),
                 node.getLoop().getCurrentTimeMs(),
-                findAvailableShardIds(),
-                services.outages().findRelayedShardIds(),
-                findAbsentProducerIds(),
-                services.absentProducers().findRelayedProducerIds(),
+                services.faults().createReport(findAvailableShardIds()),
                 services.budget().getReport());
     }
 

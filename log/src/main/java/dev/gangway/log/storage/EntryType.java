@@ -10,7 +10,9 @@ public enum EntryType {
     JOIN(2),
     /** Body: topic id, partition and record batch for each batch of a producer's request. Version 1 has one batch. */
     INPUT_BATCHES(3),
-    /** Body: whether an outage precedes the entry, the ids of closed producers, then, from version 3, those of resumed and of paused ones. */
+    /**
+     * Body: a list of at most one fault report (before version 4: whether an outage precedes the entry), the ids of closed producers, then, from version 3, those of resumed and of paused ones.
+     */
     EVENTS(4),
     /** Body: epoch, member index, batch count, then topic id, partition and record batch for each. */
     JOB_BATCHES(5),

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
@@ -33,6 +34,8 @@ final class InMemoryCluster {
     private final Map<String, Map<List<Integer>, ConsumerOffset>> offsets = new HashMap<>();
     private final Map<String, GroupMembership> memberships = new HashMap<>();
     private final List<IntConsumer> shardListeners = new ArrayList<>();
+    final List<Runnable> rejoinListeners = new CopyOnWriteArrayList<>();
+    volatile boolean failingOver;
     private final List<Boolean> producerCloses = new ArrayList<>();
     private LogTopology topology;
     private int nextTopicId = 1;
@@ -233,6 +236,16 @@ final class InMemoryCluster {
                         .orElse(new TimestampResult(Status.OK, -1, -1));
             }
             callback.accept(result);
+        }
+
+        @Override
+        public boolean isFailingOver(int topicId) {
+            return failingOver;
+        }
+
+        @Override
+        public void setRejoinListener(Runnable listener) {
+            rejoinListeners.add(() -> loop.executeTask(listener));
         }
 
         @Override

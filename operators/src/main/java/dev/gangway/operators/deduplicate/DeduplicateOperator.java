@@ -38,7 +38,7 @@ public final class DeduplicateOperator {
 
     /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
     public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
-        lateRows = new ExceptionRows(job.source().eventTimeField());
+        lateRows = new ExceptionRows(job.source().describeEventTime());
         missingKeyRows = new MissingKeyRows(job);
         writesUniqueRows =
                 Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
@@ -100,6 +100,11 @@ public final class DeduplicateOperator {
     /** The canonical copies that were late, each of which has a row in the exceptions topic. */
     public long getLateCount() {
         return lateCount;
+    }
+
+    /** The largest distance of a late canonical copy behind its watermark, or 0. */
+    public long getMaxLatenessMs() {
+        return lateRows.getMaxLatenessMs();
     }
 
     private void writeCopy(int recordIndex, ExceptionKeyGroup reports) {

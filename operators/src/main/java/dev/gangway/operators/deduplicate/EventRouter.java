@@ -28,7 +28,7 @@ public final class EventRouter implements EventSink {
     public EventRouter(JobSpec job, RecordRouter router) {
         this.job = job;
         this.router = router;
-        lateRows = new ExceptionRows(job.source().eventTimeField());
+        lateRows = new ExceptionRows(job.source().describeEventTime());
         missingKeyRows = new MissingKeyRows(job);
         windowCount = job.windows().size();
         // A later watermark may fall between any two effective times, so only equal ones can be combined here.
@@ -37,6 +37,11 @@ public final class EventRouter implements EventSink {
                 : job.windows().stream()
                         .map(window -> new WindowRouter(job, window, router, WindowRouter.Combining.PER_MILLISECOND))
                         .toList();
+    }
+
+    /** The largest distance of a late event of a job without deduplication behind its watermark, or 0. */
+    public long getMaxLatenessMs() {
+        return lateRows.getMaxLatenessMs();
     }
 
     @Override

@@ -19,7 +19,7 @@ public final class MissingKeyRows {
 
     public MissingKeyRows(JobSpec job) {
         windows = job.windows();
-        rows = new ExceptionRows(job.source().eventTimeField());
+        rows = new ExceptionRows(job.source().describeEventTime());
     }
 
     /** {@code key} has an encoding at {@code offset} for which {@link Key#isMissing(byte[], int)} is true. */

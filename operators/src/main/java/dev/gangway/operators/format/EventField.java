@@ -22,7 +22,9 @@ record EventField(String name, Key[] keys, boolean id, boolean eventTime) {
             names.add(idField);
         }
         job.windows().forEach(window -> names.add(window.keyField()));
-        names.add(timeField);
+        if (timeField != null) {
+            names.add(timeField);
+        }
 
         List<EventField> fields = new ArrayList<>();
         for (String name : names.stream().distinct().toList()) {

@@ -30,6 +30,7 @@ public final class ExceptionRows {
 
     private final ByteWriter row = new ByteWriter(256);
     private final byte[] lateDetailPrefix;
+    private long maxLatenessMs;
 
     public ExceptionRows(String eventTimeField) {
         lateDetailPrefix = JsonText.escapeText(eventTimeField + " is ");
@@ -40,7 +41,13 @@ public final class ExceptionRows {
         beginRow(LATE_REASON_FIELD, id, watermark, partition, offset);
         row.writeBytes(lateDetailPrefix);
         row.writeDecimal(watermark - eventTimeMs);
+        maxLatenessMs = Math.max(maxLatenessMs, watermark - eventTimeMs);
         return endRow(LATE_DETAIL_SUFFIX);
+    }
+
+    /** The largest distance behind the watermark that {@link #encodeLateRow} has reported, or 0. */
+    public long getMaxLatenessMs() {
+        return maxLatenessMs;
     }
 
     /** {@code detail} must not contain a window key or any other input text. */

@@ -1,6 +1,7 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
@@ -124,9 +125,9 @@ public final class PartitionReader extends PartitionCursor {
         return compressionRatio;
     }
 
-    /** The active producer that is furthest behind the log's clock, or -1. */
-    public long getHoldingProducerId() {
-        return state.watermark.getHoldingProducerId();
+    /** What keeps the watermark furthest behind the log's clock, if anything does. */
+    public @Nullable WatermarkHold describeHold() {
+        return state.watermark.describeHold();
     }
 
     /**

@@ -27,6 +27,7 @@ final class RecordClassifier {
     private final EventSink sink;
     private final TimeDetails timeDetails;
     private final ExceptionRows exceptionRows;
+    private final boolean usesAppendTime;
     private final long maxClockSkewMs;
     private final JobSpec.@Nullable Deduplicate deduplicate;
     private final long expiryMs;
@@ -37,9 +38,10 @@ final class RecordClassifier {
     RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink) {
         this.filter = filter;
         this.sink = sink;
-        exceptionRows = new ExceptionRows(job.source().eventTimeField());
+        exceptionRows = new ExceptionRows(job.source().describeEventTime());
         decoder = EventDecoder.createDecoder(job);
         timeDetails = new TimeDetails(job);
+        usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();
         deduplicate = job.deduplicate();
         // A class must not depend on the window stages, so the limit is the largest size that any stage can have.
@@ -72,6 +74,9 @@ final class RecordClassifier {
             return;
         }
 
+        if (usesAppendTime) {
+            event.setEventTimeMs(appendTimeMs);
+        }
         // The event time may be any long, so it takes part in no arithmetic before these comparisons.
         long eventTimeMs = event.getEventTimeMs();
         if (eventTimeMs > appendTimeMs + maxClockSkewMs) {

@@ -10,7 +10,7 @@ final class TimeDetails {
     private final String expiredAdvice;
 
     TimeDetails(JobSpec job) {
-        field = job.source().eventTimeField();
+        field = job.source().describeEventTime();
         expiryName = job.deduplicate() == null
                 ? Duration.ofMillis(JobSpec.MAX_DURATION_MS).toDays() + " days"
                 : "deduplicate.retention";

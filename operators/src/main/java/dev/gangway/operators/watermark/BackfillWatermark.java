@@ -3,7 +3,6 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.LogEvent;
 
 /**
  * The watermark of a backfill partition before its end offset. Records may be in any order, so it stays below every
@@ -35,11 +34,6 @@ final class BackfillWatermark implements PartitionWatermark {
     }
 
     @Override
-    public long getHoldingProducerId() {
-        return NO_PRODUCER;
-    }
-
-    @Override
     public void observeEventTime(long eventTimeMs) {
         if (followsEventTime && eventTimeMs > watermark + maxOutOfOrdernessMs) {
             watermark = eventTimeMs - maxOutOfOrdernessMs;
@@ -47,17 +41,11 @@ final class BackfillWatermark implements PartitionWatermark {
     }
 
     @Override
-    public void advanceClock(long clockMs) {}
-
-    @Override
     public void observeBatch(BatchSummary batch) {
         if (!followsEventTime) {
             watermark += BATCH_ADVANCE_MS;
         }
     }
-
-    @Override
-    public void observeLogEvent(LogEvent event) {}
 
     @Override
     public void writeState(ByteWriter output) {

@@ -6,21 +6,13 @@ import dev.gangway.protocol.log.RecordBatches;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
 public final class BatchSummary {
-    long producerId;
-    long appendTimeMs;
-    int baseSequence;
-    boolean allPartitions;
-    boolean absentElsewhere;
-    boolean sparse;
-
-    /**
-     * The oldest event time that was not late or at most {@link ProducerActivity#LONG_GAP_MS} old, or the append time.
-     * A copy of an old event says nothing about delay.
-     */
-    long oldestRecentTimeMs;
-
-    /** The newest {@code min(event time, append time)}, or {@link Watermarks#MIN} without a valid record. */
-    long newestTimeMs;
+    private long producerId;
+    private long appendTimeMs;
+    private int baseSequence;
+    private int attributes;
+    private int recentRecordCount;
+    private long oldestRecentTimeMs;
+    private long newestTimeMs;
 
     /**
      * Begins a batch.
@@ -33,17 +25,50 @@ public final class BatchSummary {
         this.producerId = producerId;
         this.appendTimeMs = appendTimeMs;
         this.baseSequence = baseSequence;
-        allPartitions = (attributes & RecordBatches.ALL_PARTITIONS_FLAG) != 0;
-        absentElsewhere = (attributes & RecordBatches.ABSENT_PRODUCER_FLAG) != 0;
-        sparse = (attributes & RecordBatches.SPARSE_PRODUCER_FLAG) != 0;
+        this.attributes = attributes;
+        recentRecordCount = 0;
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
         if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
+            recentRecordCount++;
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
+    }
+
+    public long getProducerId() {
+        return producerId;
+    }
+
+    public long getAppendTimeMs() {
+        return appendTimeMs;
+    }
+
+    public int getBaseSequence() {
+        return baseSequence;
+    }
+
+    public boolean hasFlag(int flag) {
+        return (attributes & flag) != 0;
+    }
+
+    /** The newest {@code min(event time, append time)}, or {@link Watermarks#MIN} without a valid record. */
+    public long getNewestTimeMs() {
+        return newestTimeMs;
+    }
+
+    /**
+     * The age of the oldest recent record, or of the newest record if none is recent. A record is recent if it is not
+     * late, or at most {@link ProducerGaps#LONG_GAP_MS} old: a copy of an old event says nothing about delay.
+     */
+    public long getDelayMs() {
+        return appendTimeMs - Math.min(oldestRecentTimeMs, newestTimeMs);
+    }
+
+    int getRecentRecordCount() {
+        return recentRecordCount;
     }
 }

@@ -3,45 +3,47 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stays {@code max_out_of_orderness} behind the log's clock and behind each producer that holds the watermark.
+ * Stays {@code max_out_of_orderness} behind the log's clock, the start of each {@linkplain FaultHolds fault's hold} and
+ * each {@linkplain ProducerHold producer's hold}. journal/watermark-holds.md compares the alternatives.
  *
  * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound
- * computed by {@link #advanceClock} only grows with the clock, because holds only advance or expire, and the bound is
- * always computed immediately before a batch or log event changes any other state. The watermark is constant within a
- * batch.
+ * computed by {@link #advanceClock} only grows with the clock, because holds only advance or expire, and the bound is always
+ * computed immediately before a batch or log event changes any other state. The watermark is constant within a batch.
  */
-final class LiveWatermark implements PartitionWatermark {
-    /** How long the watermark waits after an outage, for producers that are not active. */
-    static final long OUTAGE_WAIT_MS = 250;
-
-    /** An outage event this soon after the previous one repeats it. The log repeats at least every 200 ms. */
-    private static final long OUTAGE_REPEAT_MS = 500;
-
-    /** A larger step of the clock at an outage event shows that this shard itself was unavailable. */
-    private static final long UNAVAILABLE_CLOCK_STEP_MS = 100;
+public final class LiveWatermark implements PartitionWatermark {
+    /** Bounds the checkpoint and the work for each batch. The holds of faults cover any further producers. */
+    private static final int MAX_PRODUCER_COUNT = 1024;
 
     private final JobSpec.Source source;
-    private final List<ProducerActivity> producers = new ArrayList<>();
+    private final FaultHolds faults;
+    /** The producers that may be steady or have a backlog. */
+    private final List<ProducerHold> producers = new ArrayList<>();
+
     private long watermark = Watermarks.MIN;
     private long clockMs = Watermarks.MIN;
-    private long lastOutageMs = Watermarks.MIN;
-    private long waitUntilMs = Watermarks.MIN;
-    private long holdingProducerId = NO_PRODUCER;
-    /**
-     * State version 1 had no regular runs, and restarted {@code failover_timeout} at every outage event. A replay must
-     * repeat every decision that a commit depends on, so its rules apply below the watermark that it had committed.
-     */
-    private long version1UntilMs = Watermarks.MIN;
+    /** Whether {@code producers} is not empty, and all are steady. The clock alone does not change it. */
+    private boolean allSteady;
 
-    LiveWatermark(JobSpec.Source source) {
+    public LiveWatermark(JobSpec.Source source) {
         this.source = source;
+        faults = new FaultHolds(source);
+    }
+
+    /** Continues from a watermark that other rules have computed. */
+    public LiveWatermark(JobSpec.Source source, long watermark) {
+        this(source);
+        this.watermark = watermark;
     }
 
     @Override
@@ -50,116 +52,118 @@ final class LiveWatermark implements PartitionWatermark {
     }
 
     @Override
-    public long getHoldingProducerId() {
-        return holdingProducerId;
+    public @Nullable WatermarkHold describeHold() {
+        ProducerHold producer = findSlowestProducer(faults.limitClockMs(clockMs, allSteady));
+        return producer == null ? faults.describeHold(clockMs, allSteady) : producer.describeHold(clockMs);
     }
 
     @Override
     public void advanceClock(long newClockMs) {
         clockMs = Math.max(clockMs, newClockMs);
-        long boundMs = clockMs;
-        holdingProducerId = NO_PRODUCER;
-        for (int index = 0; index < producers.size(); index++) {
-            ProducerActivity producer = producers.get(index);
-            long progressMs = producer.getProgressMs(clockMs);
-            if (progressMs < boundMs && producer.holdsWatermark(clockMs)) {
-                boundMs = progressMs;
-                holdingProducerId = producer.getProducerId();
-            }
-        }
-        if (clockMs >= waitUntilMs) {
-            watermark = Math.max(watermark, boundMs - source.maxOutOfOrdernessMs());
-        }
+        faults.removeExpiredHolds(clockMs);
+        long boundMs = faults.limitClockMs(clockMs, allSteady);
+        ProducerHold producer = findSlowestProducer(boundMs);
+        boundMs = Math.max(
+                producer == null ? boundMs : producer.getProgressMs(clockMs), faults.getMinimumClockMs(clockMs));
+        watermark = Math.max(watermark, boundMs - source.maxOutOfOrdernessMs());
     }
 
-    @Override
-    public void observeEventTime(long eventTimeMs) {}
+    /** The producer that holds the watermark furthest below {@code limitMs}, if one does. */
+    private @Nullable ProducerHold findSlowestProducer(long limitMs) {
+        long faultStartMs = faults.getEarliestStartMs();
+        long boundMs = limitMs;
+        ProducerHold slowest = null;
+        for (int index = 0; index < producers.size(); index++) {
+            ProducerHold producer = producers.get(index);
+            if (producer.getProgressMs(clockMs) < boundMs && producer.holdsWatermark(clockMs, faultStartMs)) {
+                boundMs = producer.getProgressMs(clockMs);
+                slowest = producer;
+            }
+        }
+        return slowest;
+    }
 
     @Override
     public void observeBatch(BatchSummary batch) {
-        ProducerActivity sender = null;
+        long faultStartMs = faults.getEarliestStartMs();
+        ProducerHold sender = null;
         for (int index = producers.size() - 1; index >= 0; index--) {
-            ProducerActivity producer = producers.get(index);
-            if (producer.isObsolete(clockMs)) {
+            ProducerHold producer = producers.get(index);
+            if (producer.isObsolete(clockMs, faultStartMs)) {
                 producers.remove(index);
-            } else if (producer.getProducerId() == batch.producerId) {
+            } else if (producer.getProducerId() == batch.getProducerId()) {
                 sender = producer;
             }
         }
-        if (sender == null) {
-            sender = new ProducerActivity(source, batch);
+        boolean backlog = batch.getNewestTimeMs() >= watermark
+                && ProducerHold.isBehind(source, batch)
+                && faults.mayHaveDelayed(batch.getNewestTimeMs());
+        if (sender == null && mayHoldWatermark(batch, backlog) && producers.size() < MAX_PRODUCER_COUNT) {
+            sender = new ProducerHold(source, batch);
             producers.add(sender);
         }
-        boolean activeBefore = sender.hasBeenActive();
-        sender.observeBatch(batch, lastOutageMs);
-        if (watermark < version1UntilMs) {
-            sender.resetRegularRun();
+        if (sender != null) {
+            sender.observeBatch(batch, backlog, faultStartMs != FaultHolds.NO_HOLD);
         }
-        if (!activeBefore && sender.hasBeenActive()) {
-            replacePredecessor(sender);
-        }
+        updateAllSteady();
     }
 
-    /**
-     * Lets a producer that is not idempotent end the wait for its earlier connection. It is unknown which one that was,
-     * so the one that is furthest behind holds the watermark until all have a successor.
-     */
-    private void replacePredecessor(ProducerActivity successor) {
-        producers.stream()
-                .filter(successor::maySucceed)
-                .max(Comparator.comparingLong(ProducerActivity::getNewestTimeMs))
-                .ifPresent(predecessor -> {
-                    producers.remove(predecessor);
-                    successor.inheritProtection();
-                });
+    /** A single old record is more likely a resent duplicate than the start of a backlog. */
+    private static boolean mayHoldWatermark(BatchSummary batch, boolean backlog) {
+        return batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG)
+                || batch.getBaseSequence() == 0
+                || (backlog && batch.getRecentRecordCount() > 1);
+    }
+
+    private void updateAllSteady() {
+        allSteady = !producers.isEmpty();
+        for (int index = 0; allSteady && index < producers.size(); index++) {
+            allSteady = producers.get(index).isSteady();
+        }
     }
 
     @Override
     public void observeLogEvent(LogEvent event) {
         switch (event.kind()) {
-            case OUTAGE -> observeOutage(event.sinceMs(), event.timeMs());
-            case PRODUCER_PAUSED, PRODUCER_RESUMED -> {
-                advanceClock(event.sinceMs());
-                for (ProducerActivity producer : producers) {
-                    if (producer.getProducerId() == event.producerId()) {
-                        producer.getSparseProgress().setPaused(event.kind() == LogEvent.Kind.PRODUCER_PAUSED, clockMs);
-                    }
-                }
-            }
-            case PRODUCER_CLOSED -> {
-                advanceClock(event.timeMs());
-                producers.removeIf(
-                        producer -> producer.getProducerId() == event.producerId() && !producer.observeClose(clockMs));
-            }
+            case FAULTS -> observeFaults(FaultReport.decodeReport(event.value()), event.sinceMs(), event.timeMs());
+            case PRODUCER_CLOSED -> findProducer(event).ifPresent(producer -> producer.observeClose(clockMs));
+            case PRODUCER_PAUSED -> findProducer(event).ifPresent(producer -> producer.setPaused(true, clockMs));
+            case PRODUCER_RESUMED -> findProducer(event).ifPresent(producer -> producer.setPaused(false, clockMs));
+            case OUTAGE -> throw new IllegalArgumentException("kind=OUTAGE needs the rules of an earlier release");
         }
     }
 
-    private void observeOutage(long sinceMs, long timeMs) {
-        advanceClock(sinceMs);
-        boolean repeated = sinceMs - lastOutageMs <= OUTAGE_REPEAT_MS;
-        for (ProducerActivity producer : producers) {
-            producer.observeOutage(clockMs, repeated ? lastOutageMs : sinceMs, timeMs);
-            if (watermark < version1UntilMs) {
-                producer.restartFailoverTimeout(timeMs);
-            }
+    /** Advances the clock to just before the event. */
+    private Optional<ProducerHold> findProducer(LogEvent event) {
+        advanceClock(event.sinceMs());
+        return producers.stream()
+                .filter(producer -> producer.getProducerId() == event.value())
+                .findFirst();
+    }
+
+    private void observeFaults(FaultReport report, long sinceMs, long timeMs) {
+        long startMs = sinceMs;
+        if (clockMs == Watermarks.MIN && watermark != Watermarks.MIN) {
+            // The rules of an earlier release may have been waiting for a producer.
+            startMs = Math.min(sinceMs, watermark + source.maxOutOfOrdernessMs());
+        } else {
+            advanceClock(sinceMs);
         }
-        // The repeats of another shard's outage must not stop this partition for as long as they last.
-        if (!repeated || timeMs - sinceMs > UNAVAILABLE_CLOCK_STEP_MS) {
-            waitUntilMs = timeMs + OUTAGE_WAIT_MS;
-        }
-        lastOutageMs = timeMs;
-        clockMs = Math.max(clockMs, timeMs);
+        faults.observeReport(report, startMs, sinceMs, timeMs);
+        long faultStartMs = faults.getEarliestStartMs();
+        producers.removeIf(producer -> producer.isObsolete(clockMs, faultStartMs));
+        producers.forEach(ProducerHold::observeFault);
+        updateAllSteady();
+        advanceClock(timeMs);
     }
 
     @Override
     public void writeState(ByteWriter output) {
         output.writeZigzag(watermark);
         output.writeZigzag(clockMs);
-        output.writeZigzag(lastOutageMs);
-        output.writeZigzag(waitUntilMs);
-        output.writeZigzag(version1UntilMs);
+        faults.writeState(output);
         output.writeVarint(producers.size());
-        for (ProducerActivity producer : producers) {
+        for (ProducerHold producer : producers) {
             producer.writeState(output, clockMs);
         }
     }
@@ -168,15 +172,10 @@ final class LiveWatermark implements PartitionWatermark {
     public void readState(ByteReader input, int stateVersion, long committedWatermark) {
         watermark = input.readZigzag();
         clockMs = input.readZigzag();
-        lastOutageMs = input.readZigzag();
-        waitUntilMs = input.readZigzag();
-        version1UntilMs = stateVersion == 1 ? committedWatermark : input.readZigzag();
+        faults.readState(input);
         for (long count = input.readVarint(); count > 0; count--) {
-            ProducerActivity producer = new ProducerActivity(source, input, stateVersion, clockMs);
-            if (stateVersion == 1) {
-                producer.restartFailoverTimeout(lastOutageMs);
-            }
-            producers.add(producer);
+            producers.add(new ProducerHold(source, input, clockMs));
         }
+        updateAllSteady();
     }
 }

@@ -2,8 +2,11 @@ package dev.gangway.operators.watermark;
 
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.watermark.legacy.UpgradingWatermark;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.log.LogEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watermark of one input partition. It never decreases, and its value at a record depends only on the job file and
@@ -13,7 +16,6 @@ import dev.gangway.protocol.log.LogEvent;
  * that is neither malformed nor future, then {@link #observeBatch}.
  */
 public interface PartitionWatermark {
-    long NO_PRODUCER = -1;
     /**
      * The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout.
      */
@@ -21,24 +23,26 @@ public interface PartitionWatermark {
 
     static PartitionWatermark createForSource(JobSpec.Source source) {
         return switch (source.mode()) {
-            case LIVE -> new LiveWatermark(source);
+            case LIVE -> source.eventTimeField() == null ? new AppendTimeWatermark() : new UpgradingWatermark(source);
             case BACKFILL -> new BackfillWatermark(source.maxOutOfOrdernessMs());
         };
     }
 
     long getWatermark();
 
-    /** The producer that keeps the watermark furthest behind the log's clock, or {@link #NO_PRODUCER}. */
-    long getHoldingProducerId();
+    /** What keeps the watermark furthest behind the log's clock, if anything does. */
+    default @Nullable WatermarkHold describeHold() {
+        return null;
+    }
 
     /** Requires that every log event up to {@code clockMs}, and every batch before it, has been observed. */
-    void advanceClock(long clockMs);
+    default void advanceClock(long clockMs) {}
 
-    void observeEventTime(long eventTimeMs);
+    default void observeEventTime(long eventTimeMs) {}
 
-    void observeBatch(BatchSummary batch);
+    default void observeBatch(BatchSummary batch) {}
 
-    void observeLogEvent(LogEvent event);
+    default void observeLogEvent(LogEvent event) {}
 
     void writeState(ByteWriter output);
 

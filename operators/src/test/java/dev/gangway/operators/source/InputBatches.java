@@ -12,6 +12,9 @@ import org.apache.kafka.common.record.SimpleRecord;
 
 /** Builds batches with kafka-clients and stamps them as the log does. */
 public final class InputBatches {
+    /** A flag that release 0.2.0 stored. */
+    static final int SPARSE_PRODUCER_FLAG = 0x1000;
+
     private InputBatches() {}
 
     static byte[] encodeEvent(long id, long eventTimeMs) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.log.LogEvent;
-import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -66,6 +65,6 @@ class ReplayAfterRetentionTest {
                 PRODUCER_ID,
                 Compression.NONE,
                 List.of(InputBatches.encodeEvent(offset, eventTimeMs)));
-        return InputBatches.addFlags(batch, RecordBatches.SPARSE_PRODUCER_FLAG);
+        return InputBatches.addFlags(batch, InputBatches.SPARSE_PRODUCER_FLAG);
     }
 }

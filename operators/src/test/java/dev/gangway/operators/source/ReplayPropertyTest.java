@@ -6,14 +6,18 @@ import dev.gangway.operators.source.CollectingSink.Result;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.common.compress.Compression;
@@ -101,19 +105,25 @@ class ReplayPropertyTest {
         reader.readBatches(batches, events, log.get(entryCount - 1).timeMs);
     }
 
-    /** Regular and sparse producers that lag, pause and close, with outages, and with malformed, future and expired records. */
+    /** Input of release 0.2.0 and then of this one: producers that lag, pause and close, with faults, and with malformed, future and expired records. */
     private static List<Entry> generateLog(Random random) {
         List<Entry> log = new ArrayList<>();
         long[] lagsMs = new long[PRODUCER_COUNT];
         long[] pauseEndsMs = new long[PRODUCER_COUNT];
         long clockMs = 1_800_000_000_000L;
         long offset = 0;
+        int upgradeIndex = random.nextInt(3) * 600;
         while (log.size() < 2500) {
+            boolean upgraded = log.size() >= upgradeIndex;
             long sinceMs = clockMs;
             int producer = random.nextInt(PRODUCER_COUNT);
             int action = random.nextInt(1000);
             clockMs += random.nextInt(8);
-            if (action < 3) {
+            if (log.size() == upgradeIndex || (upgraded && (action < 3 || (action >= 8 && action < 14)))) {
+                clockMs += 1 + random.nextInt(random.nextBoolean() ? 10 : 2000);
+                long report = generateReport(random).encodeReport();
+                log.add(new Entry(clockMs, offset, null, new LogEvent(LogEvent.Kind.FAULTS, clockMs, sinceMs, report)));
+            } else if (action < 3) {
                 clockMs += 1 + random.nextInt(random.nextBoolean() ? 10 : 4000);
                 log.add(new Entry(clockMs, offset, null, new LogEvent(LogEvent.Kind.OUTAGE, clockMs, sinceMs, -1)));
             } else if (action < 5) {
@@ -140,13 +150,24 @@ class ReplayPropertyTest {
                 ByteBuf batch = InputBatches.createBatch(offset, clockMs, producer, Compression.NONE, values);
                 batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? 1 : -1);
                 if (producer != 1 && random.nextInt(10) > 0) {
-                    InputBatches.addFlags(batch, RecordBatches.SPARSE_PRODUCER_FLAG);
+                    InputBatches.addFlags(
+                            batch,
+                            upgraded ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : InputBatches.SPARSE_PRODUCER_FLAG);
                 }
+                InputBatches.addFlags(batch, upgraded ? RecordBatches.FAULT_REPORTS_FLAG : 0);
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
             }
         }
         return log;
+    }
+
+    private static FaultReport generateReport(Random random) {
+        Set<Fault> ongoing = EnumSet.allOf(Fault.class);
+        ongoing.removeIf(fault -> random.nextInt(12) > 0);
+        Set<Fault> occurred = EnumSet.allOf(Fault.class);
+        occurred.removeIf(fault -> random.nextInt(12) > 0);
+        return new FaultReport(ongoing, occurred, random.nextInt(4) == 0, random.nextInt(500), random.nextInt(46_000));
     }
 
     private static List<byte[]> generateValues(Random random, long baseOffset, long timeMs) {

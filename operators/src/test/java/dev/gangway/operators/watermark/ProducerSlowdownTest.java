@@ -2,7 +2,7 @@ package dev.gangway.operators.watermark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.service.ProducerAppendTimes;
+import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A producer with one event per millisecond appends to 40 partitions in turn, which makes it active. It then falls behind
- * without a pause, so that its gaps in each partition are those of a sparse producer.
+ * A producer with one event per millisecond appends to 40 partitions in turn, which makes it steady. It then falls behind
+ * without a pause, so that its gaps in each partition look like idle gaps.
  */
 class ProducerSlowdownTest {
     private static final int PARTITION_COUNT = 40;
@@ -25,8 +25,8 @@ class ProducerSlowdownTest {
     @ParameterizedTest
     @ValueSource(doubles = {1.3, 1.5, 2, 3, 4, 5})
     void watermarkStaysBehindTheNewestRecord(double appendIntervalMs) {
-        ProducerAppendTimes appendTimes = new ProducerAppendTimes(
-                new TopicInfo(1, "input", TopicKind.INPUT, PARTITION_COUNT, List.of(1), 0, 0), 1);
+        ProducerMonitor monitor =
+                new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, PARTITION_COUNT, List.of(1), 0, 0), 1);
         List<LiveWatermark> watermarks = Stream.generate(
                         () -> new LiveWatermark(SourceJobs.createJsonJob().source()))
                 .limit(PARTITION_COUNT)
@@ -38,8 +38,6 @@ class ProducerSlowdownTest {
                     eventTimeMs + (long) (Math.max(0, index - REGULAR_EVENT_COUNT) * (appendIntervalMs - 1));
             int partition = index % PARTITION_COUNT;
             LiveWatermark watermark = watermarks.get(partition);
-            assertThat(appendTimes.advanceClock(appendTimeMs).pausedProducerIds())
-                    .isEmpty();
             watermark.advanceClock(appendTimeMs);
             if (index >= REGULAR_EVENT_COUNT) {
                 long previousEventTimeMs = eventTimeMs - PARTITION_COUNT;
@@ -47,7 +45,7 @@ class ProducerSlowdownTest {
                         .as("watermark at index=%d", index)
                         .isLessThanOrEqualTo(previousEventTimeMs - SourceJobs.DISORDER_MS);
             }
-            int flags = appendTimes.recordAppend(PRODUCER_ID, 1, partition, appendTimeMs);
+            int flags = monitor.recordAppend(PRODUCER_ID, 1, 1, partition, appendTimeMs);
             batch.resetSummary(PRODUCER_ID, appendTimeMs, 1, flags);
             batch.addEventTime(eventTimeMs, watermark.getWatermark());
             watermark.observeBatch(batch);

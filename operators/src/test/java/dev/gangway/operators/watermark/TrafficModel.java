@@ -1,8 +1,12 @@
 package dev.gangway.operators.watermark;
 
-import dev.gangway.log.service.ProducerAppendTimes;
+import static dev.gangway.protocol.log.Fault.LEADER_CHANGE;
+
+import dev.gangway.log.fault.ProducerMonitor;
+import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,14 +14,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Open-loop Kafka producers, modelled by the millisecond: Poisson arrivals, 20 ms of disorder, 5 ms of linger, 1%
- * duplicates up to 30 s old, and three shards with the log's own {@link ProducerAppendTimes}. A fault of {@code faultMs}
+ * duplicates up to 30 s old, and three shards with the log's own {@link ProducerMonitor}. A fault of {@code faultMs}
  * begins every 5 s, after which a producer drains its backlog at three times its rate.
  */
 record TrafficModel(
@@ -47,24 +49,15 @@ record TrafficModel(
     }
 
     /** The lags are how far the minimum of the partitions' watermarks trails the clock. */
-    record Outcome(double lateShare, long medianLagMs, long p99LagMs, long logEventCount) {}
+    record Outcome(double lateShare, long medianLagMs, long p99LagMs) {}
 
     /** Steady traffic. */
     TrafficModel(Partitioner partitioner, int eventsPerSecond, int partitionCount, int producerCount) {
         this(partitioner, eventsPerSecond, partitionCount, producerCount, Fault.PAUSE, 0);
     }
 
-    Outcome runTraffic(Supplier<PartitionWatermark> rule, int durationMs) {
-        return runTraffic(rule, IntUnaryOperator.identity(), Set.of(), durationMs);
-    }
-
-    /** {@code flagMapper} and {@code omittedKinds} vary what the leaders store. */
-    Outcome runTraffic(
-            Supplier<PartitionWatermark> rule,
-            IntUnaryOperator flagMapper,
-            Set<LogEvent.Kind> omittedKinds,
-            int durationMs) {
-        Run run = new Run(Stream.generate(rule).limit(partitionCount).toList(), flagMapper, omittedKinds);
+    Outcome runTraffic(int durationMs) {
+        Run run = new Run();
         List<Producer> producers = IntStream.range(0, producerCount)
                 .mapToObj(id -> new Producer(id, run))
                 .toList();
@@ -79,21 +72,7 @@ record TrafficModel(
         }
         Arrays.sort(lagsMs);
         return new Outcome(
-                (double) run.lateCount / run.recordCount,
-                lagsMs[durationMs / 2],
-                lagsMs[durationMs * 99 / 100],
-                run.logEventCount);
-    }
-
-    /** The first cells of a row in a Markdown table. */
-    String formatCells() {
-        return "| %s | %d | %d | %d | %s |"
-                .formatted(
-                        partitioner,
-                        eventsPerSecond,
-                        partitionCount,
-                        producerCount,
-                        faultMs == 0 ? "" : fault + " " + faultMs);
+                (double) run.lateCount / run.recordCount, lagsMs[durationMs / 2], lagsMs[durationMs * 99 / 100]);
     }
 
     private boolean isFaultActive(Fault kind, long nowMs, int extraMs) {
@@ -108,38 +87,30 @@ record TrafficModel(
                 .boxed()
                 .toList();
         final TopicInfo topic = new TopicInfo(1, "input", TopicKind.INPUT, partitionCount, shardIds, 0, 0);
-        final List<PartitionWatermark> watermarks;
-        final IntUnaryOperator flagMapper;
-        final Set<LogEvent.Kind> omittedKinds;
-        List<ProducerAppendTimes> leaders = createLeaders();
+        final List<PartitionWatermark> watermarks = Stream.generate(() -> PartitionWatermark.createForSource(
+                        SourceJobs.createJsonJob().source()))
+                .limit(partitionCount)
+                .toList();
+        List<ProducerMonitor> leaders = createLeaders();
         long clockMs = START_MS;
         long recordCount;
         long lateCount;
-        long logEventCount;
 
-        Run(List<PartitionWatermark> watermarks, IntUnaryOperator flagMapper, Set<LogEvent.Kind> omittedKinds) {
-            this.watermarks = watermarks;
-            this.flagMapper = flagMapper;
-            this.omittedKinds = omittedKinds;
-        }
-
-        private List<ProducerAppendTimes> createLeaders() {
+        private List<ProducerMonitor> createLeaders() {
             return shardIds.stream()
-                    .map(shardId -> new ProducerAppendTimes(topic, shardId))
+                    .map(shardId -> new ProducerMonitor(topic, shardId))
                     .toList();
         }
 
         void advanceClock(long nowMs) {
-            boolean followsFailover = nowMs > clockMs + 1;
-            if (followsFailover) {
+            if (nowMs > clockMs + 1) {
                 leaders = createLeaders();
+                FaultReport report = new FaultReport(Set.of(), Set.of(LEADER_CHANGE), false, 0, 0);
+                LogEvent event = new LogEvent(LogEvent.Kind.FAULTS, nowMs, clockMs, report.encodeReport());
+                watermarks.forEach(watermark -> watermark.observeLogEvent(event));
             }
             for (int shardId : shardIds) {
-                if (followsFailover) {
-                    deliverEvent(shardId, new LogEvent(LogEvent.Kind.OUTAGE, nowMs, clockMs, -1));
-                }
-                ProducerAppendTimes.Transitions transitions =
-                        leaders.get(shardId).advanceClock(nowMs);
+                ProducerMonitor.Transitions transitions = leaders.get(shardId).advanceClock(nowMs);
                 deliverEvents(shardId, LogEvent.Kind.PRODUCER_RESUMED, transitions.resumedProducerIds(), nowMs);
                 deliverEvents(shardId, LogEvent.Kind.PRODUCER_PAUSED, transitions.pausedProducerIds(), nowMs);
             }
@@ -147,18 +118,12 @@ record TrafficModel(
         }
 
         private void deliverEvents(int shardId, LogEvent.Kind kind, List<Long> producerIds, long nowMs) {
-            if (!omittedKinds.contains(kind)) {
-                producerIds.forEach(
-                        producerId -> deliverEvent(shardId, new LogEvent(kind, nowMs, clockMs, producerId)));
-                logEventCount += producerIds.size();
-            }
-        }
-
-        private void deliverEvent(int shardId, LogEvent event) {
-            for (int partition = 0; partition < partitionCount; partition++) {
-                if (topic.findShardId(partition) == shardId) {
-                    watermarks.get(partition).observeLogEvent(event);
-                }
+            for (long producerId : producerIds) {
+                IntStream.range(0, partitionCount)
+                        .filter(partition -> topic.findShardId(partition) == shardId)
+                        .forEach(partition -> watermarks
+                                .get(partition)
+                                .observeLogEvent(new LogEvent(kind, nowMs, clockMs, producerId)));
             }
         }
 
@@ -172,11 +137,11 @@ record TrafficModel(
         }
 
         void appendBatch(int producerId, int partition, int baseSequence, List<Long> eventTimesMs) {
-            int flags =
-                    leaders.get(topic.findShardId(partition)).recordAppend(producerId, producerId, partition, clockMs);
+            int flags = leaders.get(topic.findShardId(partition))
+                    .recordAppend(producerId, baseSequence, producerId, partition, clockMs);
             PartitionWatermark watermark = watermarks.get(partition);
             watermark.advanceClock(clockMs);
-            summary.resetSummary(producerId, clockMs, baseSequence, flagMapper.applyAsInt(flags));
+            summary.resetSummary(producerId, clockMs, baseSequence, flags);
             for (long eventTimeMs : eventTimesMs) {
                 boolean duplicate = random.nextInt(100) == 0;
                 summary.addEventTime(eventTimeMs - (duplicate ? random.nextInt(30_000) : 0), watermark.getWatermark());

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     of the epoch's oldest possible row; 0 for a backfill
  * @param stepLatencies the watermark's lag when an epoch is closed, then each step up to its commit
  * @param slowestWorker the worker that most often reported an epoch last, in the period of the latencies
+ * @param coveringOutOfOrdernessMs the {@code max_out_of_orderness} with which no event of this attempt would have been late; null if none was
  */
 public record JobMetrics(
         long onTimeCount,
@@ -34,7 +35,8 @@ public record JobMetrics(
         Latency commitLatency,
         Latency outputLatency,
         Map<String, Latency> stepLatencies,
-        @Nullable String slowestWorker) {
+        @Nullable String slowestWorker,
+        @Nullable Long coveringOutOfOrdernessMs) {
 
     /** Percentiles over the most recent epochs, a few seconds of them. */
     public record Latency(double p50Ms, double p99Ms, double maxMs) {}

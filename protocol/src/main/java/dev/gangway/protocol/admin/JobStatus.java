@@ -1,5 +1,6 @@
 package dev.gangway.protocol.admin;
 
+import dev.gangway.protocol.job.WatermarkHold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +70,13 @@ public record JobStatus(
     /**
      * The input partition with the smallest watermark.
      *
-     * @param producerId the active producer that holds its watermark, if one does
+     * @param producerId the producer that holds its watermark, if one does
+     * @param hold null if its watermark follows the log's clock
      */
     public record WatermarkHolder(
             int partition,
             long watermark,
             String worker,
-            @Nullable Long producerId) {}
+            @Nullable Long producerId,
+            @Nullable WatermarkHold hold) {}
 }

@@ -1,6 +1,8 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.job.WatermarkHold;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measurements of one member in one attempt. Counters start at 0 with the attempt.
@@ -8,7 +10,8 @@ import java.util.Map;
  * @param lateCount late canonical copies; a late copy that is dropped counts only as a duplicate
  * @param inputLag records in the member's partitions that it has not read, or has left in the log
  * @param slowestPartition the member's partition with the smallest watermark, or -1
- * @param holdingProducerId the active producer that holds that partition's watermark, or -1
+ * @param hold what holds that partition's watermark, if anything does
+ * @param maxLatenessMs the largest distance of a late canonical copy behind its watermark, or 0
  * @param backpressureNs time during which the sources waited for shuffle credits
  * @param busyNs time spent in operators
  */
@@ -24,7 +27,8 @@ public record MemberMetrics(
         long inputLag,
         int slowestPartition,
         long slowestPartitionWatermark,
-        long holdingProducerId,
+        @Nullable WatermarkHold hold,
+        long maxLatenessMs,
         long retainedIdCount,
         long stateBytes,
         long backpressureNs,

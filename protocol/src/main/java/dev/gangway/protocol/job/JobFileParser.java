@@ -32,7 +32,6 @@ public final class JobFileParser {
     private static final long DEFAULT_MAX_OUT_OF_ORDERNESS_MS = 50;
     private static final long DEFAULT_MAX_CLOCK_SKEW_MS = 60_000;
     private static final long DEFAULT_PRODUCER_TIMEOUT_MS = 2_000;
-    private static final long DEFAULT_FAILOVER_TIMEOUT_MS = 45_000;
 
     private JobFileParser() {}
 
@@ -138,6 +137,8 @@ public final class JobFileParser {
                 "max_out_of_orderness",
                 "max_clock_skew",
                 "producer_timeout",
+                "retry_timeout",
+                "reconnect_timeout",
                 "failover_timeout",
                 "mode",
                 "start_from");
@@ -149,13 +150,15 @@ public final class JobFileParser {
                         .filter(schema -> format == JobSpec.Format.AVRO)
                         .map(schema -> readSchema(schema, file))
                         .orElse(null),
-                source.requireField("event_time").readText(),
+                source.findField("event_time").map(YamlField::readText).orElse(null),
                 source.readDurationMs("max_out_of_orderness", DEFAULT_MAX_OUT_OF_ORDERNESS_MS),
                 source.readDurationMs("max_clock_skew", DEFAULT_MAX_CLOCK_SKEW_MS),
                 source.readDurationMs("producer_timeout", DEFAULT_PRODUCER_TIMEOUT_MS),
-                source.readDurationMs("failover_timeout", DEFAULT_FAILOVER_TIMEOUT_MS),
+                source.readDurationMs("failover_timeout", JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS),
                 source.readEnum("mode", JobSpec.Mode.LIVE),
-                source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST));
+                source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST),
+                source.readDurationMs("retry_timeout", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS),
+                source.readDurationMs("reconnect_timeout", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS));
     }
 
     private static String readSchema(YamlField field, Path jobFile) {

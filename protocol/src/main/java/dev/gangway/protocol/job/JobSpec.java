@@ -56,21 +56,59 @@ public record JobSpec(
      * The source stage.
      *
      * @param schema the text of the Avro schema; null for JSON
+     * @param eventTimeField null if the event time is the append time
      * @param startFromMs an append time, {@link #EARLIEST} or {@link #LATEST}
      */
     public record Source(
             String topic,
             Format format,
             @Nullable String schema,
-            String eventTimeField,
+            @Nullable String eventTimeField,
             long maxOutOfOrdernessMs,
             long maxClockSkewMs,
             long producerTimeoutMs,
             long failoverTimeoutMs,
             Mode mode,
-            long startFromMs) {
+            long startFromMs,
+            long retryTimeoutMs,
+            long reconnectTimeoutMs) {
+        public static final long DEFAULT_RETRY_TIMEOUT_MS = 2_500;
+        public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
+        public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;
         public static final long EARLIEST = Long.MIN_VALUE;
         public static final long LATEST = Long.MAX_VALUE;
+
+        /** A source with the default {@code retry_timeout} and {@code reconnect_timeout}. */
+        public Source(
+                String topic,
+                Format format,
+                @Nullable String schema,
+                @Nullable String eventTimeField,
+                long maxOutOfOrdernessMs,
+                long maxClockSkewMs,
+                long producerTimeoutMs,
+                long failoverTimeoutMs,
+                Mode mode,
+                long startFromMs) {
+            this(
+                    topic,
+                    format,
+                    schema,
+                    eventTimeField,
+                    maxOutOfOrdernessMs,
+                    maxClockSkewMs,
+                    producerTimeoutMs,
+                    failoverTimeoutMs,
+                    mode,
+                    startFromMs,
+                    DEFAULT_RETRY_TIMEOUT_MS,
+                    DEFAULT_RECONNECT_TIMEOUT_MS);
+        }
+
+        /** The name of the event time in messages. */
+        public String describeEventTime() {
+            return eventTimeField == null ? "the append time" : eventTimeField;
+        }
     }
 
     /** The deduplication stage. Without {@code outputTopic} it writes no unique rows. */

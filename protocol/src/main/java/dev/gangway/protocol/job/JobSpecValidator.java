@@ -73,7 +73,8 @@ public final class JobSpecValidator {
         if (requireValue(source.format(), "source.format") == JobSpec.Format.AVRO) {
             schema = parseRecordSchema(source.schema());
         }
-        Schema timeSchema = findFieldSchema("source.event_time", source.eventTimeField());
+        Schema timeSchema =
+                source.eventTimeField() == null ? null : findFieldSchema("source.event_time", source.eventTimeField());
         checkRule(
                 timeSchema == null || AvroSchemas.findTimeUnitsPerMs(timeSchema).isPresent(),
                 "source.event_time",
@@ -82,6 +83,8 @@ public final class JobSpecValidator {
         checkDuration("source.max_out_of_orderness", source.maxOutOfOrdernessMs(), 0);
         checkDuration("source.max_clock_skew", source.maxClockSkewMs(), 0);
         checkDuration("source.producer_timeout", source.producerTimeoutMs(), 0);
+        checkDuration("source.retry_timeout", source.retryTimeoutMs(), 0);
+        checkDuration("source.reconnect_timeout", source.reconnectTimeoutMs(), 0);
         checkDuration("source.failover_timeout", source.failoverTimeoutMs(), 0);
     }
 

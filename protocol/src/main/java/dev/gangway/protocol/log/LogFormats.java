@@ -32,7 +32,7 @@ final class LogFormats {
             (out, event) -> out.writeByte(event.kind().ordinal())
                     .writeLong(event.timeMs())
                     .writeLong(event.sinceMs())
-                    .writeLong(event.producerId()),
+                    .writeLong(event.value()),
             in -> new LogEvent(LogEvent.Kind.values()[in.readByte()], in.readLong(), in.readLong(), in.readLong()));
 
     private static final BinaryFormat<InputPartition> INPUT_PARTITION = new BinaryFormat<>(

@@ -33,21 +33,17 @@ public final class RecordBatches {
      */
     public static final int ALL_PARTITIONS_FLAG = 0x4000;
 
-    /**
-     * Another unused bit. The leader sets it if the batch's producer has not returned to some input shard since that
-     * shard's leader changed, and so may still block for all partitions.
-     */
-    public static final int ABSENT_PRODUCER_FLAG = 0x2000;
+    /** Set on every batch since release 0.3.0: the shard stores its faults as {@link FaultReport}s. */
+    public static final int FAULT_REPORTS_FLAG = 0x0800;
 
     /**
-     * A third unused bit. The leader sets it if the batch's producer appends to the shard continuously, but to single
-     * partitions with gaps of 50 to 200 ms. The shard's clock then stays within {@link LogEvent#PAUSE_THRESHOLD_MS} of the
-     * producer's last append to the shard, until a {@code PRODUCER_PAUSED} or {@code OUTAGE} event.
+     * The batch's producer writes to all partitions of the shard, and pauses there for over {@link
+     * ProducerGaps#PAUSE_MS} at most about once a second. Its next pause is stored as a {@code PRODUCER_PAUSED} event.
      */
-    public static final int SPARSE_PRODUCER_FLAG = 0x1000;
+    public static final int CONTINUOUS_PRODUCER_FLAG = 0x0400;
 
-    /** The attribute bits that only the leader sets. */
-    public static final int LEADER_FLAGS = ALL_PARTITIONS_FLAG | ABSENT_PRODUCER_FLAG | SPARSE_PRODUCER_FLAG;
+    /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 also used 0x2000 and 0x1000. */
+    public static final int LEADER_FLAGS = 0x7c00;
 
     private RecordBatches() {}
 

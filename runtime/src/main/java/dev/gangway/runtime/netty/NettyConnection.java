@@ -6,6 +6,7 @@ import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -129,10 +130,18 @@ final class NettyConnection implements Connection {
     }
 
     void onChannelClosed() {
+        closeAndNotify(Listener::onClose);
+    }
+
+    void onConnectionRefused() {
+        closeAndNotify(Listener::onRefusal);
+    }
+
+    private void closeAndNotify(Consumer<Listener> notification) {
         Listener notified = listener;
         close();
         if (notified != null) {
-            notified.onClose();
+            notification.accept(notified);
         }
     }
 

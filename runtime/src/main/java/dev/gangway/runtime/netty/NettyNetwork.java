@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
@@ -109,9 +110,18 @@ final class NettyNetwork implements Network {
                 .addListener(future -> {
                     if (!future.isSuccess()) {
                         LOG.debug("Cannot connect to {}: {}", address, String.valueOf(future.cause()));
-                        loop.executeTask(connection::onChannelClosed);
+                        loop.executeTask(
+                                isRefusal(future.cause())
+                                        ? connection::onConnectionRefused
+                                        : connection::onChannelClosed);
                     }
                 });
+    }
+
+    /** Netty also reports a timeout and other errors as a ConnectException, so only the message identifies ECONNREFUSED. */
+    private static boolean isRefusal(Throwable failure) {
+        return failure instanceof ConnectException
+                && String.valueOf(failure.getMessage()).contains("refused");
     }
 
     /** The server channel belongs to the calling loop, so both steps complete inside this call. */

@@ -60,7 +60,8 @@ final class MemberMeter {
                 slowest == null
                         ? Watermarks.MAX
                         : Watermarks.toReported(slowest.getReader().getScanWatermark()),
-                slowest == null ? -1 : slowest.getReader().getHoldingProducerId(),
+                slowest == null ? null : slowest.getReader().describeHold(),
+                deduplicator == null ? source.getMaxLatenessMs() : deduplicator.getMaxLatenessMs(),
                 deduplicate.listReplicas().stream()
                         .mapToLong(replica -> replica.getState().getIdCount())
                         .sum(),

@@ -146,6 +146,10 @@ final class SourceTask {
         return sentBarrier.epoch();
     }
 
+    long getMaxLatenessMs() {
+        return router.getMaxLatenessMs();
+    }
+
     SourceOperator getOperator() {
         return operator;
     }

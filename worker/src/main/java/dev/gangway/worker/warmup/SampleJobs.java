@@ -120,7 +120,8 @@ final class SampleJobs {
         return new JobSpec("warm-up", MEMBER_COUNT, 1, KEY_GROUP_COUNT, source, deduplicate, windows, "exceptions");
     }
 
-    private static JobSpec.Source createSource(JobSpec.Format format, @Nullable String schema, String eventTimeField) {
+    private static JobSpec.Source createSource(
+            JobSpec.Format format, @Nullable String schema, @Nullable String eventTimeField) {
         return new JobSpec.Source(
                 INPUT_TOPIC.name(),
                 format,

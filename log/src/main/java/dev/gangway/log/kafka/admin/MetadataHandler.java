@@ -3,10 +3,13 @@ package dev.gangway.log.kafka.admin;
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -20,14 +23,41 @@ import org.apache.kafka.common.protocol.Errors;
  * controller, since every node forwards admin requests. No topic is created on demand.
  */
 public final class MetadataHandler {
-    private final ClusterViewCache views;
+    /** Below the request timeout of tuned clients. */
+    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
-    public MetadataHandler(ClusterViewCache views) {
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final PartitionService service;
+    private final ClusterViewCache views;
+    private final EventLoop loop;
+
+    public MetadataHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
+        this.service = service;
         this.views = views;
+        this.loop = loop;
     }
 
     public void handleMetadata(KafkaRequest<MetadataRequestData> request) {
+        answerAfterFailover(request, loop.getNanoTime() + MAX_DELAY_NS);
+    }
+
+    /** A prompt answer would name the failed leader, and the client would back off or keep that until its next send. */
+    private void answerAfterFailover(KafkaRequest<MetadataRequestData> request, long deadlineNs) {
         ClusterView view = views.getView();
+        List<MetadataRequestTopic> requested = request.getBody().topics();
+        boolean failingOver = requested != null
+                && requested.stream()
+                        .map(topic -> view.findTopic(topic.name()))
+                        .anyMatch(topic -> topic != null && service.isFailingOver(topic.id()));
+        if (failingOver && loop.getNanoTime() - deadlineNs < 0) {
+            loop.scheduleTask(POLL_INTERVAL_NS, () -> answerAfterFailover(request, deadlineNs));
+        } else {
+            sendMetadata(request, view);
+        }
+    }
+
+    private static void sendMetadata(KafkaRequest<MetadataRequestData> request, ClusterView view) {
         MetadataResponseData response = new MetadataResponseData().setClusterId(view.getClusterId());
         for (LogNodeInfo node : view.getLiveNodes()) {
             response.brokers()

@@ -7,6 +7,9 @@ import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Role;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +24,7 @@ public final class KafkaServer {
     private final PartitionService service;
     private final ResponseBudget responses;
     private final ConnectionBudget requests = new ConnectionBudget(MAX_HELD_REQUEST_BYTES);
-    private int connectionCount;
+    private final Map<Long, KafkaConnection> connectionsById = new LinkedHashMap<>();
 
     public KafkaServer(Environment environment, ApiTable apis, PartitionService service, ResponseBudget responses) {
         this.environment = environment;
@@ -34,21 +37,26 @@ public final class KafkaServer {
         environment.network().listenForClients(address, this::acceptConnection);
     }
 
+    /** After a network partition, clients reconnect sooner than TCP retransmits on their old connections. */
+    public void closeConnections() {
+        List.copyOf(connectionsById.values()).forEach(KafkaConnection::abortConnection);
+    }
+
     private Connection.Listener acceptConnection(Connection connection) {
         // Random, since connection ids must differ between nodes and between restarts.
         long connectionId = environment.loop().getRandom().nextLong(Long.MAX_VALUE);
         KafkaConnection client = new KafkaConnection(
                 connectionId, connection, environment, apis, requests, responses, (produced, orderly) -> {
-                    connectionCount--;
+                    connectionsById.remove(connectionId);
                     if (produced) {
                         service.closeProducerConnection(connectionId, orderly);
                     }
                 });
-        connectionCount++;
+        connectionsById.put(connectionId, client);
         if (service.getTopology() == null) {
             // This node could only answer that no topic exists. The client tries another node instead.
             client.abortConnection();
-        } else if (connectionCount > MAX_CONNECTIONS) {
+        } else if (connectionsById.size() > MAX_CONNECTIONS) {
             LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
             client.abortConnection();
         } else if (Arrays.stream(Role.values()).noneMatch(connection::hasRole)) {

@@ -1,9 +1,9 @@
-package dev.gangway.operators.watermark;
+package dev.gangway.operators.watermark.legacy;
 
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProducerGaps;
 
 /**
@@ -26,8 +26,8 @@ final class SparseProgress {
 
     /** A producer whose newest record is old is behind, and may fall further behind without a pause. */
     void observeBatch(BatchSummary batch, long batchDelayMs) {
-        boolean behind = batch.appendTimeMs - batch.newestTimeMs > ProducerGaps.REGULAR_GAP_MS;
-        delayMs = behind ? NO_ESTIMATE : Math.max(batchDelayMs, LogEvent.PAUSE_THRESHOLD_MS);
+        boolean behind = batch.getAppendTimeMs() - batch.getNewestTimeMs() > ProducerGaps.REGULAR_GAP_MS;
+        delayMs = behind ? NO_ESTIMATE : Math.max(batchDelayMs, ProducerGaps.PAUSE_MS);
         pauseStartMs = NOT_PAUSED;
     }
 

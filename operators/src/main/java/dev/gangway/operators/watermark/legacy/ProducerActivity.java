@@ -1,12 +1,14 @@
-package dev.gangway.operators.watermark;
+package dev.gangway.operators.watermark.legacy;
 
 import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
 import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
 
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
 
 /**
  * Decides whether one producer holds one partition's watermark. journal/active-producers.md compares the alternatives.
@@ -25,6 +27,11 @@ import dev.gangway.protocol.job.Watermarks;
  * ends the protection only if no batch follows within {@code producer_timeout}.
  */
 final class ProducerActivity {
+    /** The batch's producer had not returned to some input shard since that shard's leader changed. */
+    static final int ABSENT_PRODUCER_FLAG = 0x2000;
+
+    /** The batch's producer skipped partitions, and the log reported its pauses. */
+    static final int SPARSE_PRODUCER_FLAG = 0x1000;
 
     /** One second, less the first and the last gap. */
     private static final long ACTIVE_CREDIT_MS = 1000 - 2 * REGULAR_GAP_MS;
@@ -68,11 +75,11 @@ final class ProducerActivity {
 
     ProducerActivity(JobSpec.Source source, BatchSummary firstBatch) {
         this.source = source;
-        producerId = firstBatch.producerId;
-        anonymous = firstBatch.baseSequence < 0;
-        lastAppendMs = firstBatch.appendTimeMs;
-        failoverTimeoutStartMs = firstBatch.appendTimeMs;
-        creditMs = firstBatch.baseSequence == 0 ? INITIAL_CREDIT_MS : 0;
+        producerId = firstBatch.getProducerId();
+        anonymous = firstBatch.getBaseSequence() < 0;
+        lastAppendMs = firstBatch.getAppendTimeMs();
+        failoverTimeoutStartMs = firstBatch.getAppendTimeMs();
+        creditMs = firstBatch.getBaseSequence() == 0 ? INITIAL_CREDIT_MS : 0;
     }
 
     /** Reads the output of {@link #writeState}. */
@@ -182,22 +189,22 @@ final class ProducerActivity {
     }
 
     void observeBatch(BatchSummary batch, long lastOutageMs) {
-        long appendTimeMs = batch.appendTimeMs;
+        long appendTimeMs = batch.getAppendTimeMs();
         outageProtected = isProtected(appendTimeMs);
         closeTimeMs = Watermarks.MIN;
         long gapMs = appendTimeMs - lastAppendMs;
-        long delayMs = appendTimeMs - Math.min(batch.oldestRecentTimeMs, batch.newestTimeMs);
+        long delayMs = batch.getDelayMs();
         updateCredit(batch, gapMs, delayMs);
         updateRegularRun(batch, gapMs, delayMs);
-        if (!batch.sparse || outageProtected) {
+        if (!batch.hasFlag(SPARSE_PRODUCER_FLAG) || outageProtected) {
             sparseProgress.clearEstimate();
-        } else if (batch.newestTimeMs > newestTimeMs) {
+        } else if (batch.getNewestTimeMs() > newestTimeMs) {
             // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
             sparseProgress.observeBatch(batch, delayMs);
         }
         lastAppendMs = appendTimeMs;
-        if (batch.newestTimeMs > newestTimeMs) {
-            newestTimeMs = batch.newestTimeMs;
+        if (batch.getNewestTimeMs() > newestTimeMs) {
+            newestTimeMs = batch.getNewestTimeMs();
             failoverTimeoutStartMs = appendTimeMs;
         }
         if (creditMs >= ACTIVE_CREDIT_MS) {
@@ -215,7 +222,7 @@ final class ProducerActivity {
      */
     private boolean mayStillBlock(BatchSummary batch, long sinceOutageMs) {
         return sinceOutageMs <= source.producerTimeoutMs()
-                || ((batch.absentElsewhere || anonymous) && sinceOutageMs <= source.failoverTimeoutMs());
+                || ((batch.hasFlag(ABSENT_PRODUCER_FLAG) || anonymous) && sinceOutageMs <= source.failoverTimeoutMs());
     }
 
     /** After a regular second, a gap that the age of its batch explains does not end the run. */
@@ -223,7 +230,7 @@ final class ProducerActivity {
         boolean regularSecond = regularRunMs == ACTIVE_CREDIT_MS;
         if (gapMs > REGULAR_GAP_MS + (regularSecond ? delayMs : 0)) {
             resetRegularRun();
-        } else if (batch.allPartitions) {
+        } else if (batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG)) {
             regularRunMs = Math.min(ACTIVE_CREDIT_MS, regularRunMs + gapMs);
         }
     }
@@ -233,10 +240,12 @@ final class ProducerActivity {
         boolean needsHold = delayMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
         if (gapMs <= (needsHold ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             longGapCount = 0;
-            if (batch.allPartitions) {
+            if (batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG)) {
                 creditMs = Math.min(MAX_CREDIT_MS, creditMs + gapMs);
             }
-        } else if (batch.sparse && batch.allPartitions && gapMs <= LONG_GAP_MS) {
+        } else if (batch.hasFlag(SPARSE_PRODUCER_FLAG)
+                && batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG)
+                && gapMs <= LONG_GAP_MS) {
             // No surplus credit, so that the first idle gap without the flag ends the activity.
             longGapCount = 0;
             creditMs = Math.min(ACTIVE_CREDIT_MS, creditMs + gapMs);
@@ -253,7 +262,7 @@ final class ProducerActivity {
 
     /** The age of a batch bounds its delay, unless the producer's clock is ahead of the log's. */
     private boolean mayBeLogDelay(BatchSummary batch, long gapMs, long delayMs) {
-        long eventTimeGapMs = batch.appendTimeMs - delayMs - newestTimeMs;
+        long eventTimeGapMs = batch.getAppendTimeMs() - delayMs - newestTimeMs;
         boolean clockAhead = newestTimeMs == lastAppendMs;
         return eventTimeGapMs <= REGULAR_GAP_MS
                 || (regularRunMs == ACTIVE_CREDIT_MS && (gapMs <= REGULAR_GAP_MS + delayMs || clockAhead));

@@ -1,23 +1,22 @@
-package dev.gangway.operators.watermark;
+package dev.gangway.operators.watermark.legacy;
 
 import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
-import static dev.gangway.protocol.log.LogEvent.PAUSE_THRESHOLD_MS;
+import static dev.gangway.operators.watermark.legacy.ProducerActivity.SPARSE_PRODUCER_FLAG;
+import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
 import static dev.gangway.protocol.log.RecordBatches.ALL_PARTITIONS_FLAG;
-import static dev.gangway.protocol.log.RecordBatches.SPARSE_PRODUCER_FLAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
-import dev.gangway.operators.watermark.TrafficModel.Fault;
-import dev.gangway.operators.watermark.TrafficModel.Partitioner;
+import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.log.LogEvent;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test starts at a fresh batch of an active producer whose gaps are 80 ms. */
-class SparseProducerTest {
+class SparseProgressTest {
     private static final long PRODUCER_ID = 7;
 
     private final PartitionWatermark watermark = createWatermark();
@@ -61,7 +60,7 @@ class SparseProducerTest {
 
     @Test
     void holdFollowsTheClockThroughAnIdleGap() {
-        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_THRESHOLD_MS);
+        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_MS);
     }
 
     @Test
@@ -74,10 +73,10 @@ class SparseProducerTest {
     void holdStandsStillDuringAPause() {
         measureHoldMs(60);
         reportEvent(LogEvent.Kind.PRODUCER_PAUSED, PRODUCER_ID);
-        assertThat(measureHoldMs(999)).isEqualTo(PAUSE_THRESHOLD_MS + 1000);
+        assertThat(measureHoldMs(999)).isEqualTo(PAUSE_MS + 1000);
 
         reportEvent(LogEvent.Kind.PRODUCER_RESUMED, PRODUCER_ID);
-        assertThat(measureHoldMs(100)).isEqualTo(PAUSE_THRESHOLD_MS + 1000);
+        assertThat(measureHoldMs(100)).isEqualTo(PAUSE_MS + 1000);
     }
 
     @Test
@@ -90,19 +89,19 @@ class SparseProducerTest {
     @Test
     void pauseOfAnotherProducerChangesNothing() {
         reportEvent(LogEvent.Kind.PRODUCER_PAUSED, PRODUCER_ID + 1);
-        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_THRESHOLD_MS);
+        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_MS);
     }
 
     @Test
     void holdStandsStillForProducerThatIsBehind() {
         appendBatch(80, 51);
-        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_THRESHOLD_MS + 150);
+        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_MS + 150);
     }
 
     @Test
     void resentDuplicateDoesNotStopTheHold() {
         appendBatch(80, 10_000);
-        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_THRESHOLD_MS);
+        assertThat(measureHoldMs(150)).isEqualTo(PAUSE_MS);
     }
 
     @Test
@@ -126,22 +125,5 @@ class SparseProducerTest {
         assertThat(measureHoldMs(999)).isEqualTo(1000);
         appendBatch(0, 0);
         assertThat(measureHoldMs(150)).isEqualTo(150);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"30000, 150", "50000, 150", "2400, 24"})
-    void modelledSteadyTrafficTrailsLittleMoreThanDenseTraffic(int eventsPerSecond, int partitionCount) {
-        TrafficModel.Outcome outcome = new TrafficModel(Partitioner.HASH, eventsPerSecond, partitionCount, 4)
-                .runTraffic(SparseProducerTest::createWatermark, 10_000);
-        assertThat(outcome.lateShare()).isZero();
-        assertThat(outcome.p99LagMs()).isLessThan(125);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"PAUSE", "FAILOVER"})
-    void modelledFaultMakesNothingLate(Fault fault) {
-        TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, 150, 4, fault, 1000);
-        assertThat(model.runTraffic(SparseProducerTest::createWatermark, 5000).lateShare())
-                .isZero();
     }
 }

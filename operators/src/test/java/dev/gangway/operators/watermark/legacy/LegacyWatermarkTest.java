@@ -1,18 +1,18 @@
-package dev.gangway.operators.watermark;
+package dev.gangway.operators.watermark.legacy;
 
 import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
-import dev.gangway.operators.watermark.TrafficModel.Fault;
-import dev.gangway.operators.watermark.TrafficModel.Partitioner;
+import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class LiveWatermarkTest {
+class LegacyWatermarkTest {
     private final PartitionWatermark watermark = createWatermark();
     private final BatchSummary batch = new BatchSummary();
     private long nowMs = 1_000_000;
@@ -82,7 +82,6 @@ class LiveWatermarkTest {
 
     private void assertHeld() {
         assertThat(watermark.getWatermark()).isEqualTo(newestMs - DISORDER_MS);
-        assertThat(watermark.getHoldingProducerId()).isEqualTo(producerId);
     }
 
     private void assertFollowsClock() {
@@ -174,7 +173,7 @@ class LiveWatermarkTest {
 
         advanceTime(1000);
 
-        assertThat(watermark.getHoldingProducerId()).isEqualTo(producerId);
+        assertThat(watermark.getWatermark()).isEqualTo(nowMs - 1000 - DISORDER_MS);
     }
 
     @Test
@@ -232,7 +231,7 @@ class LiveWatermarkTest {
         advanceTime(0);
         long watermarkBefore = watermark.getWatermark();
         reportOutage(5);
-        advanceTime(LiveWatermark.OUTAGE_WAIT_MS - 1);
+        advanceTime(LegacyWatermark.OUTAGE_WAIT_MS - 1);
         assertThat(watermark.getWatermark()).isEqualTo(watermarkBefore);
         reportOutage(5);
         assertFollowsClock();
@@ -295,7 +294,7 @@ class LiveWatermarkTest {
         baseSequence = sequence;
         produceSteadily(1000, 10, true);
         reportOutage(10);
-        extraFlags = absent ? RecordBatches.ABSENT_PRODUCER_FLAG : 0;
+        extraFlags = absent ? ProducerActivity.ABSENT_PRODUCER_FLAG : 0;
         produceSteadily(bufferFillMs, 10, true);
         advanceTime(18_000);
         if (expectedHold) {
@@ -350,31 +349,7 @@ class LiveWatermarkTest {
         produceSteadily(1000, 10, true);
         advanceTime(2001);
         reportOutage(1000);
-        advanceTime(LiveWatermark.OUTAGE_WAIT_MS);
+        advanceTime(LegacyWatermark.OUTAGE_WAIT_MS);
         assertFollowsClock();
-    }
-
-    @Test
-    void modelledPauseMakesNothingLate() {
-        TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, 16, 4, Fault.PAUSE, 1000);
-        assertThat(model.runTraffic(LiveWatermarkTest::createWatermark, 10_000).lateShare())
-                .isZero();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "STICKY_BYTES, 1000, 4",
-        "STICKY_BYTES, 1000, 150",
-        "STICKY_BYTES, 100000, 8",
-        "STICKY_BYTES, 100000, 16",
-        "STICKY_TIME, 1000, 4",
-        "STICKY_TIME, 100000, 16",
-        "HASH, 10000, 150"
-    })
-    void modelledSteadyTrafficLeavesLatencyBudget(Partitioner partitioner, int eventsPerSecond, int partitionCount) {
-        TrafficModel.Outcome outcome = new TrafficModel(partitioner, eventsPerSecond, partitionCount, 1)
-                .runTraffic(LiveWatermarkTest::createWatermark, 20_000);
-        assertThat(outcome.lateShare()).isZero();
-        assertThat(outcome.p99LagMs()).isLessThan(190);
     }
 }

@@ -1,4 +1,4 @@
-package dev.gangway.log.service;
+package dev.gangway.log.fault;
 
 /** A leaky bucket that allows {@code burstCount} occurrences at once, and one for each {@code intervalMs} after that. */
 final class RateLimiter {

@@ -1,0 +1,285 @@
+package dev.gangway.log.fault;
+
+import static dev.gangway.log.fault.PeerPresence.RECONNECT_THRESHOLD_MS;
+import static dev.gangway.log.fault.PeerPresence.SILENCE_THRESHOLD_MS;
+
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.log.replication.NodeReport;
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.Fault;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether the log may be keeping the producers of an input topic waiting. A stock producer that waits for one
+ * shard fills its buffer and then blocks for all, so every shard of the topic counts, whichever node leads it. A failed
+ * node that leads nothing does not.
+ */
+public final class FaultDetector {
+    /** No node is silent. */
+    static final long NO_SILENCE = Long.MAX_VALUE;
+
+    private static final long RELAY_PERIOD_MS = 150;
+
+    /** Clients may still send to a node that lost a shard this long before its silence began. */
+    private static final long STALE_LEADER_MS = 3_000;
+
+    /** A shard that is without a leader for longer is not about to get one. */
+    private static final long FAILOVER_LIMIT_MS = 3_000;
+
+    private final LocalNode node;
+    private final PauseDetector pauses;
+    private final long startTimeMs;
+    private final Map<Integer, InputShard> shardsById = new TreeMap<>();
+    private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
+    private final Map<String, PeerPresence> peersById = new TreeMap<>();
+    private Runnable rejoinListener = () -> {};
+    private long rejoinDeadlineMs = Long.MIN_VALUE;
+
+    private static final class InputShard {
+        final int topicId;
+        String leader = "";
+        /** When the shard was last known to be available, by any report. */
+        long availableMs;
+        /** When its leader, if that is another node, last reported that to this node. */
+        long reportedMs;
+
+        InputShard(int topicId, long nowMs) {
+            this.topicId = topicId;
+            availableMs = nowMs;
+            reportedMs = nowMs - RELAY_PERIOD_MS;
+        }
+    }
+
+    public FaultDetector(LocalNode node) {
+        this.node = node;
+        pauses = new PauseDetector(node);
+        startTimeMs = getTimeMs();
+    }
+
+    public void start() {
+        pauses.runProbe();
+    }
+
+    /** {@code listener} runs when this node has returned from a network partition. */
+    public void setRejoinListener(Runnable listener) {
+        rejoinListener = listener;
+    }
+
+    public void updateTopology() {
+        long nowMs = getTimeMs();
+        long runningMs = pauses.getRunningTimeMs();
+        Set<String> peerIds = node.getTopology().nodes().stream()
+                .map(LogNodeInfo::id)
+                .filter(nodeId -> !nodeId.equals(node.getId()))
+                .collect(Collectors.toSet());
+        peersById.keySet().retainAll(peerIds);
+        peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(runningMs)));
+
+        Map<Integer, InputShard> previous = new HashMap<>(shardsById);
+        shardsById.clear();
+        for (TopicInfo topic : node.getTopology().topics()) {
+            if (topic.kind() == TopicKind.INPUT) {
+                topicsById.putIfAbsent(topic.id(), new TopicFaults());
+                for (int shardId : topic.shardIds()) {
+                    shardsById.put(shardId, previous.getOrDefault(shardId, new InputShard(topic.id(), nowMs)));
+                }
+            }
+        }
+        topicsById
+                .keySet()
+                .retainAll(
+                        shardsById.values().stream().map(shard -> shard.topicId).collect(Collectors.toSet()));
+        for (ShardInfo info : node.getTopology().shards()) {
+            InputShard shard = shardsById.get(info.id());
+            if (shard != null && !shard.leader.equals(info.leader())) {
+                if (!shard.leader.isEmpty()) {
+                    getTopic(shard.topicId).recordFault(Fault.LEADER_CHANGE, nowMs);
+                    getTopic(shard.topicId).deposedTimesMs.put(shard.leader, runningMs);
+                }
+                shard.leader = info.leader();
+            }
+        }
+    }
+
+    /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */
+    public void handleTick(List<Integer> availableShardIds) {
+        availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
+        long runningMs = pauses.getRunningTimeMs();
+        // A Java client whose connections close while a node is silent may then retry only that node.
+        if (runningMs <= rejoinDeadlineMs && peersById.values().stream().noneMatch(peer -> peer.isSilent(runningMs))) {
+            rejoinDeadlineMs = Long.MIN_VALUE;
+            rejoinListener.run();
+        }
+    }
+
+    /** Only first-hand reports are relayed, so none can circulate. */
+    public NodeReport createReport(List<Integer> availableShardIds) {
+        long nowMs = getTimeMs();
+        return new NodeReport(
+                node.getIncarnation(),
+                pauses.getRunningTimeMs(),
+                availableShardIds,
+                shardsById.entrySet().stream()
+                        .filter(entry -> nowMs - entry.getValue().reportedMs < RELAY_PERIOD_MS)
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                topicsById.entrySet().stream()
+                        .filter(entry -> entry.getValue().written)
+                        .map(entry -> new NodeReport.WrittenTopic(
+                                entry.getKey(), entry.getValue().getIrregularForMs(nowMs)))
+                        .toList());
+    }
+
+    public void addReport(String peerId, long pingSentNs, NodeReport report) {
+        PeerPresence peer = peersById.get(peerId);
+        if (peer == null) {
+            return;
+        }
+        recordAnswer(peerId, peer, report);
+        report.availableShardIds().forEach(shardId -> markAvailable(shardId, peerId));
+        for (int shardId : report.relayedShardIds()) {
+            InputShard shard = shardsById.get(shardId);
+            if (shard != null && !shard.leader.equals(node.getId())) {
+                markAvailable(shard);
+            }
+        }
+        for (NodeReport.WrittenTopic written : report.writtenTopics()) {
+            TopicFaults topic = getTopic(written.topicId());
+            topic.written = true;
+            // Counted from before the report, so that its echo cannot extend the period.
+            topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
+        }
+    }
+
+    private void recordAnswer(String peerId, PeerPresence peer, NodeReport report) {
+        long runningMs = pauses.getRunningTimeMs();
+        if (peer.getSilenceMs(runningMs) <= RECONNECT_THRESHOLD_MS) {
+            peer.recordAnswer(report, runningMs);
+            return;
+        }
+        boolean isolated = peer.isSameProcess(report)
+                && peersById.values().stream().noneMatch(other -> other.isAnswering(runningMs));
+        List<Integer> waitingTopicIds = topicsById.keySet().stream()
+                .filter(topicId -> getUnavailableMs(topicId) > 0 || isSilentFormerLeader(getTopic(topicId), peerId))
+                .toList();
+        if (peer.recordAnswer(report, runningMs) > RECONNECT_THRESHOLD_MS) {
+            waitingTopicIds.forEach(topicId -> getTopic(topicId).recordFault(Fault.RECONNECT, getTimeMs()));
+            rejoinDeadlineMs = isolated ? runningMs + RECONNECT_THRESHOLD_MS : rejoinDeadlineMs;
+        }
+    }
+
+    /** The peer's host has closed or refused a connection. */
+    public void recordPeerEnd(String peerId) {
+        PeerPresence peer = peersById.get(peerId);
+        if (peer != null) {
+            peer.recordEnd(pauses.getRunningTimeMs());
+        }
+    }
+
+    /** Returns false if an earlier refusal stands for this one. */
+    public boolean recordRefusal(NodeReport.Refusal refusal) {
+        return getTopic(refusal.topicId()).recordRefusal(refusal.noSpace(), getTimeMs());
+    }
+
+    private void markAvailable(int shardId, String senderId) {
+        InputShard shard = shardsById.get(shardId);
+        if (shard != null && shard.leader.equals(senderId)) {
+            markAvailable(shard);
+            shard.reportedMs = senderId.equals(node.getId()) ? shard.reportedMs : shard.availableMs;
+        }
+    }
+
+    private void markAvailable(InputShard shard) {
+        long nowMs = getTimeMs();
+        if (nowMs - shard.availableMs > SILENCE_THRESHOLD_MS) {
+            getTopic(shard.topicId).recordFault(Fault.UNAVAILABLE, nowMs);
+            getTopic(shard.topicId).unavailableMs = nowMs - shard.availableMs;
+        }
+        shard.availableMs = nowMs;
+    }
+
+    /** Whether the topology still names a failed node as a leader of the topic, and will probably change soon. */
+    public boolean isFailingOver(int topicId) {
+        long runningMs = pauses.getRunningTimeMs();
+        for (InputShard shard : shardsById.values()) {
+            PeerPresence leader = peersById.get(shard.leader);
+            if (shard.topicId == topicId && leader != null && !leader.isAnswering(runningMs)) {
+                long unavailableMs = getUnavailableMs(shard, getTimeMs(), runningMs);
+                if (unavailableMs > 0 && unavailableMs < FAILOVER_LIMIT_MS) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The longest current unavailability of a shard of the topic, or 0. */
+    long getUnavailableMs(int topicId) {
+        long nowMs = getTimeMs();
+        long runningMs = pauses.getRunningTimeMs();
+        long longestMs = 0;
+        for (InputShard shard : shardsById.values()) {
+            if (shard.topicId == topicId) {
+                longestMs = Math.max(longestMs, getUnavailableMs(shard, nowMs, runningMs));
+            }
+        }
+        return longestMs;
+    }
+
+    private long getUnavailableMs(InputShard shard, long nowMs, long runningMs) {
+        PeerPresence leader = peersById.get(shard.leader);
+        long elapsedMs = nowMs - shard.availableMs;
+        return elapsedMs > SILENCE_THRESHOLD_MS || (leader != null && leader.hasJustEnded(runningMs))
+                ? Math.max(1, elapsedMs)
+                : 0;
+    }
+
+    /** The shortest silence of a former leader of the topic, or {@link #NO_SILENCE}. */
+    long findSilenceMs(TopicFaults topic) {
+        long shortestMs = NO_SILENCE;
+        for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
+            if (isSilentFormerLeader(topic, entry.getKey())) {
+                shortestMs = Math.min(shortestMs, entry.getValue().getSilenceMs(pauses.getRunningTimeMs()));
+            }
+        }
+        return shortestMs;
+    }
+
+    private boolean isSilentFormerLeader(TopicFaults topic, String peerId) {
+        Long deposedMs = topic.deposedTimesMs.get(peerId);
+        PeerPresence peer = peersById.get(peerId);
+        if (deposedMs == null || peer == null) {
+            return false;
+        }
+        long runningMs = pauses.getRunningTimeMs();
+        return peer.isSilent(runningMs) && runningMs - deposedMs <= peer.getSilenceMs(runningMs) + STALE_LEADER_MS;
+    }
+
+    /** What is recorded for an unknown topic is discarded. */
+    TopicFaults getTopic(int topicId) {
+        TopicFaults topic = topicsById.get(topicId);
+        return topic == null ? new TopicFaults() : topic;
+    }
+
+    long getTotalPauseMs() {
+        return pauses.getTotalPauseMs();
+    }
+
+    /** Monotonic. */
+    long getTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(node.getNanoTime());
+    }
+
+    long getStartTimeMs() {
+        return startTimeMs;
+    }
+}

@@ -1,0 +1,139 @@
+package dev.gangway.log.fault;
+
+import dev.gangway.log.replication.Leader;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Yields the {@link FaultReport}s that one input shard stores during one term: the first one, then one for each change. */
+public final class FaultReporter {
+    /** A client stops sending once five requests are unanswered. */
+    private static final long COMMIT_STALL_MS = 40;
+
+    /** Log events stay on the heap, so shorter delays are reported only at a limited rate. */
+    private static final long LONG_DELAY_MS = 100;
+
+    private final FaultDetector detector;
+    private final TopicFaults topic;
+    private final int topicId;
+    private final Leader leader;
+    private final RateLimiter delayLimiter = new RateLimiter(1000, 1000);
+    private final Map<Fault, Long> reportedTimesMs = new EnumMap<>(Fault.class);
+    private final Set<Fault> pendingFaults = EnumSet.noneOf(Fault.class);
+    private @Nullable FaultReport lastReport;
+    private boolean restarted;
+    private long seenPauseMs;
+    private long lastSilenceMs = FaultDetector.NO_SILENCE;
+    private boolean commitStalled;
+
+    /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
+    public FaultReporter(FaultDetector detector, Leader leader, int topicId, long clockAgeMs) {
+        this.detector = detector;
+        this.leader = leader;
+        this.topicId = topicId;
+        topic = detector.getTopic(topicId);
+        seenPauseMs = detector.getTotalPauseMs();
+        long lastEntryMs = detector.getTimeMs() - clockAgeMs;
+        reportedTimesMs.putAll(topic.getLastTimesMs());
+        if (clockAgeMs >= 0) {
+            reportedTimesMs.values().removeIf(timeMs -> timeMs >= lastEntryMs);
+            pendingFaults.add(Fault.LEADER_CHANGE);
+            restarted = detector.getStartTimeMs() > lastEntryMs;
+        }
+        if (restarted) {
+            pendingFaults.add(Fault.RECONNECT);
+        }
+    }
+
+    public void recordAppend() {
+        topic.written = true;
+    }
+
+    public void recordIrregularProducer() {
+        topic.recordIrregularProducer(detector.getTimeMs());
+    }
+
+    /** Whether the next {@link #pollReport} yields a report. */
+    public boolean isReportDue() {
+        return findChange() != null;
+    }
+
+    /** The report that must be stored before the shard's clock advances, if there is one. */
+    public @Nullable FaultReport pollReport() {
+        FaultReport report = findChange();
+        if (report == null) {
+            return null;
+        }
+        boolean wasDelayed = lastReport != null && lastReport.ongoing().contains(Fault.DELAY);
+        if (report.containsFault(Fault.DELAY) && !wasDelayed) {
+            delayLimiter.recordOccurrence(detector.getTimeMs());
+            if (report.ongoing().contains(Fault.DELAY)) {
+                // Each stall ends with the entries that it found, so that a slow disk cannot stop the watermark.
+                commitStalled = true;
+                leader.awaitCommit(committed -> commitStalled = false);
+            }
+        }
+        lastReport = report;
+        lastSilenceMs = detector.findSilenceMs(topic);
+        seenPauseMs = detector.getTotalPauseMs();
+        reportedTimesMs.putAll(topic.getLastTimesMs());
+        pendingFaults.clear();
+        restarted = false;
+        return report;
+    }
+
+    private @Nullable FaultReport findChange() {
+        long nowMs = detector.getTimeMs();
+        long minDelayMs = delayLimiter.isWithinLimit(nowMs) ? 1 : LONG_DELAY_MS;
+        long pauseMs = detector.getTotalPauseMs() - seenPauseMs;
+        if (pauseMs < minDelayMs) {
+            seenPauseMs += pauseMs;
+            pauseMs = 0;
+        }
+        boolean wasDelayed = lastReport != null && lastReport.ongoing().contains(Fault.DELAY);
+        long stalledMs = leader.getStalledMs();
+        long unavailableMs = detector.getUnavailableMs(topicId);
+        long silenceMs = detector.findSilenceMs(topic);
+
+        Set<Fault> ongoing = EnumSet.noneOf(Fault.class);
+        addIf(ongoing, Fault.DELAY, wasDelayed ? commitStalled : stalledMs > Math.max(COMMIT_STALL_MS, minDelayMs));
+        addIf(ongoing, Fault.UNAVAILABLE, unavailableMs > 0);
+        addIf(ongoing, Fault.NO_SPACE, topic.lacksSpace(nowMs));
+        addIf(ongoing, Fault.SILENT_NODE, silenceMs != FaultDetector.NO_SILENCE);
+        addIf(ongoing, Fault.COLD_START, !topic.written);
+
+        Set<Fault> occurred = EnumSet.copyOf(pendingFaults);
+        topic.getLastTimesMs()
+                .forEach((fault, timeMs) -> addIf(occurred, fault, !timeMs.equals(reportedTimesMs.get(fault))));
+        addIf(occurred, Fault.DELAY, pauseMs > 0);
+        occurred.removeAll(ongoing);
+
+        // A restarted node does not know which producers the topic had.
+        boolean irregular = restarted || topic.getIrregularForMs(nowMs) > 0;
+        // The refusals of an unavailable shard go into the report of its return.
+        boolean onlyRefusals = unavailableMs > 0 && occurred.size() == 1 && occurred.contains(Fault.REFUSAL);
+        if (lastReport != null
+                && ongoing.equals(lastReport.ongoing())
+                && (occurred.isEmpty() || onlyRefusals)
+                && (!irregular || lastReport.irregularProducers())
+                && (silenceMs >= lastSilenceMs || silenceMs == FaultDetector.NO_SILENCE)) {
+            lastSilenceMs = silenceMs;
+            return null;
+        }
+        long delayMs = Math.max(
+                Math.max(pauseMs, ongoing.contains(Fault.DELAY) ? stalledMs : 0),
+                occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
+        return new FaultReport(
+                ongoing, occurred, irregular, delayMs, silenceMs == FaultDetector.NO_SILENCE ? 0 : silenceMs);
+    }
+
+    private static void addIf(Set<Fault> faults, Fault fault, boolean condition) {
+        if (condition) {
+            faults.add(fault);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.gangway.log.fault;
+
+import dev.gangway.log.replication.LocalNode;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects that the event loop has not run, as after SIGSTOP, a garbage collection or a long task. Requests wait in
+ * the socket buffers meanwhile.
+ */
+final class PauseDetector {
+    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Below the smallest useful {@code max_out_of_orderness}, and above the scheduling jitter of a busy host. */
+    private static final long THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private final LocalNode node;
+    private long lastRunNs;
+    private long totalPauseNs;
+
+    PauseDetector(LocalNode node) {
+        this.node = node;
+        lastRunNs = node.getNanoTime();
+    }
+
+    void runProbe() {
+        node.getLoop().scheduleTask(PROBE_INTERVAL_NS, this::runProbe);
+        getRunningTimeMs();
+    }
+
+    /** A monotonic time that stands still during pauses. */
+    long getRunningTimeMs() {
+        long nowNs = node.getNanoTime();
+        if (nowNs - lastRunNs > THRESHOLD_NS) {
+            totalPauseNs += nowNs - lastRunNs;
+        }
+        lastRunNs = nowNs;
+        return TimeUnit.NANOSECONDS.toMillis(nowNs - totalPauseNs);
+    }
+
+    /** Includes a pause that has just ended, even if no probe has run since. */
+    long getTotalPauseMs() {
+        getRunningTimeMs();
+        return TimeUnit.NANOSECONDS.toMillis(totalPauseNs);
+    }
+}

@@ -1,0 +1,185 @@
+package dev.gangway.log.fault;
+
+import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
+
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.log.RecordBatches;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * When each producer last appended to each partition of one input shard, and on which connection. Not replicated. It
+ * yields what the reader of one partition cannot see: the flags of a batch, the pauses of continuous producers, and whether a producer is irregular.
+ *
+ * <p>A producer <em>covers</em> the shard while it has appended to every partition within {@code LONG_GAP_MS}. It is
+ * <em>irregular</em> if it keeps appending without covering the shard for long enough that every reader knows it.
+ */
+public final class ProducerMonitor {
+    private static final long NEW_PRODUCER_GRACE_MS = 1_000;
+
+    /** The batches of a backlog reach the partitions unevenly, so a known producer has longer to cover them again. */
+    private static final long KNOWN_PRODUCER_GRACE_MS = 5_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long IDLE_TIMEOUT_MS = 60_000;
+    private static final int MAX_PRODUCER_COUNT = 10_000;
+
+    private final int firstPartition;
+    private final int partitionCount;
+    /** In the order of the last append. */
+    private final Map<Long, Producer> producers = new LinkedHashMap<>(16, 0.75f, true);
+    /** The producers with a {@link RecordBatches#CONTINUOUS_PRODUCER_FLAG} since their last pause. */
+    private final List<Producer> continuousProducers = new ArrayList<>();
+    /** Those that became so at the shard's current clock. */
+    private final List<Long> resumedProducerIds = new ArrayList<>();
+    /** Each pause causes two log events, which replicas keep on the heap for the topic's retention. */
+    private final RateLimiter eventLimiter = new RateLimiter(2000, 1000);
+
+    private boolean irregularProducerSeen;
+
+    /** The producers that get a {@code PRODUCER_RESUMED} event, and then those that get a {@code PRODUCER_PAUSED} one. */
+    public record Transitions(List<Long> resumedProducerIds, List<Long> pausedProducerIds) {
+        static final Transitions NONE = new Transitions(List.of(), List.of());
+
+        public boolean isEmpty() {
+            return resumedProducerIds.isEmpty() && pausedProducerIds.isEmpty();
+        }
+    }
+
+    private static final class Producer {
+        final long id;
+        final long[] appendTimesMs;
+        final RateLimiter pauseLimiter = new RateLimiter(1000, 5);
+        /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
+        long oldestAppendMs;
+
+        long lastAppendMs;
+        long coveringSinceMs = NEVER;
+        long irregularAfterMs;
+        long connectionId;
+        boolean continuous;
+
+        Producer(long id, int partitionCount, long irregularAfterMs) {
+            this.id = id;
+            appendTimesMs = new long[partitionCount];
+            this.irregularAfterMs = irregularAfterMs;
+        }
+
+        /** Returns whether the producer covers the shard. */
+        boolean recordAppend(int partitionIndex, long timeMs) {
+            if (timeMs - lastAppendMs > PAUSE_MS) {
+                pauseLimiter.recordOccurrence(timeMs);
+            }
+            appendTimesMs[partitionIndex] = timeMs;
+            lastAppendMs = timeMs;
+            boolean covering = checkAllPartitions(timeMs);
+            coveringSinceMs = covering ? Math.min(coveringSinceMs, timeMs) : NEVER;
+            if (covering && timeMs - coveringSinceMs >= LONG_GAP_MS) {
+                irregularAfterMs = NEVER;
+            } else if (irregularAfterMs == NEVER) {
+                irregularAfterMs = timeMs + KNOWN_PRODUCER_GRACE_MS;
+            }
+            return covering;
+        }
+
+        private boolean checkAllPartitions(long timeMs) {
+            if (timeMs - oldestAppendMs > LONG_GAP_MS) {
+                long oldestMs = timeMs;
+                for (long appendTimeMs : appendTimesMs) {
+                    if (timeMs - appendTimeMs > LONG_GAP_MS) {
+                        return false;
+                    }
+                    oldestMs = Math.min(oldestMs, appendTimeMs);
+                }
+                oldestAppendMs = oldestMs;
+            }
+            return true;
+        }
+    }
+
+    public ProducerMonitor(TopicInfo topic, int shardId) {
+        int[] partitions = IntStream.range(0, topic.partitionCount())
+                .filter(partition -> topic.findShardId(partition) == shardId)
+                .toArray();
+        firstPartition = partitions.length == 0 ? 0 : partitions[0];
+        partitionCount = partitions.length;
+    }
+
+    /**
+     * Returns the batch's {@link RecordBatches#LEADER_FLAGS}. Requires {@link #advanceClock} with {@code timeMs}.
+     *
+     * @param baseSequence positive if the producer has appended to the partition before
+     */
+    public int recordAppend(long producerId, int baseSequence, long connectionId, int partition, long timeMs) {
+        Producer producer = producers.get(producerId);
+        if (producer == null) {
+            long graceMs = baseSequence > 0 ? KNOWN_PRODUCER_GRACE_MS : NEW_PRODUCER_GRACE_MS;
+            producer = new Producer(producerId, partitionCount, timeMs + graceMs);
+            producers.put(producerId, producer);
+        }
+        boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
+        producer.connectionId = connectionId;
+        irregularProducerSeen |= !covering && timeMs > producer.irregularAfterMs;
+
+        boolean continuous = timeMs - producer.oldestAppendMs <= KNOWN_PRODUCER_GRACE_MS
+                && producer.pauseLimiter.isWithinLimit(timeMs);
+        if (continuous && !producer.continuous && eventLimiter.isWithinLimit(timeMs)) {
+            eventLimiter.recordOccurrence(timeMs);
+            producer.continuous = true;
+            continuousProducers.add(producer);
+            resumedProducerIds.add(producerId);
+        }
+        return RecordBatches.FAULT_REPORTS_FLAG
+                | (covering ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
+                | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
+    }
+
+    /** Returns the events that must be stored before the shard's clock advances to {@code timeMs}. */
+    public Transitions advanceClock(long timeMs) {
+        if (continuousProducers.isEmpty()) {
+            return Transitions.NONE;
+        }
+        List<Long> pausedProducerIds = new ArrayList<>();
+        for (int index = continuousProducers.size() - 1; index >= 0; index--) {
+            Producer producer = continuousProducers.get(index);
+            if (timeMs - producer.lastAppendMs > PAUSE_MS) {
+                continuousProducers.remove(index).continuous = false;
+                pausedProducerIds.add(producer.id);
+            }
+        }
+        Transitions transitions = new Transitions(List.copyOf(resumedProducerIds), pausedProducerIds);
+        resumedProducerIds.clear();
+        return transitions;
+    }
+
+    /** Whether an irregular producer has appended since the last call. */
+    public boolean pollIrregularProducer() {
+        boolean seen = irregularProducerSeen;
+        irregularProducerSeen = false;
+        return seen;
+    }
+
+    /** Removes and returns the producers whose last append came on {@code connectionId}. */
+    public List<Long> removeProducers(long connectionId) {
+        List<Long> producerIds = producers.entrySet().stream()
+                .filter(entry -> entry.getValue().connectionId == connectionId)
+                .map(Map.Entry::getKey)
+                .toList();
+        producerIds.forEach(producers::remove);
+        return producerIds;
+    }
+
+    public void removeIdleProducers(long nowMs) {
+        Iterator<Producer> oldestFirst = producers.values().iterator();
+        while (oldestFirst.hasNext()
+                && (nowMs - oldestFirst.next().lastAppendMs > IDLE_TIMEOUT_MS
+                        || producers.size() > MAX_PRODUCER_COUNT)) {
+            oldestFirst.remove();
+        }
+    }
+}

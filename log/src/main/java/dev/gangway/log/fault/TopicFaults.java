@@ -1,0 +1,68 @@
+package dev.gangway.log.fault;
+
+import dev.gangway.protocol.log.Fault;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
+final class TopicFaults {
+    /** For how long a producer that omits partitions is expected to send again. */
+    private static final long IRREGULAR_MEMORY_MS = 60_000;
+
+    /** Bounds the rate of log events. The hold of one refusal covers those that follow it this closely. */
+    private static final long REFUSAL_INTERVAL_MS = 100;
+
+    /** Above the largest retry backoff of stock clients, so that a lack of space is one fault while they retry. */
+    private static final long NO_SPACE_MEMORY_MS = 1_500;
+
+    /** The running time at which each node last lost the leadership of a shard. */
+    final Map<String, Long> deposedTimesMs = new HashMap<>();
+
+    /** The duration of the last unavailability that has ended. */
+    long unavailableMs;
+
+    boolean written;
+
+    private final Map<Fault, Long> lastTimesMs = new EnumMap<>(Fault.class);
+    private long irregularUntilMs = Long.MIN_VALUE;
+
+    void recordFault(Fault fault, long nowMs) {
+        lastTimesMs.put(fault, nowMs);
+    }
+
+    /** Returns false if an earlier refusal stands for this one. */
+    boolean recordRefusal(boolean noSpace, long nowMs) {
+        Fault fault = noSpace ? Fault.NO_SPACE : Fault.REFUSAL;
+        if (hasOccurredSince(fault, nowMs - REFUSAL_INTERVAL_MS)) {
+            return false;
+        }
+        recordFault(fault, nowMs);
+        return true;
+    }
+
+    /** When each fault last occurred or ended. */
+    Map<Fault, Long> getLastTimesMs() {
+        return lastTimesMs;
+    }
+
+    boolean lacksSpace(long nowMs) {
+        return hasOccurredSince(Fault.NO_SPACE, nowMs - NO_SPACE_MEMORY_MS);
+    }
+
+    private boolean hasOccurredSince(Fault fault, long sinceMs) {
+        return lastTimesMs.getOrDefault(fault, Long.MIN_VALUE) > sinceMs;
+    }
+
+    void recordIrregularProducer(long nowMs) {
+        extendIrregularPeriod(nowMs + IRREGULAR_MEMORY_MS);
+    }
+
+    void extendIrregularPeriod(long untilMs) {
+        irregularUntilMs = Math.max(irregularUntilMs, untilMs);
+    }
+
+    long getIrregularForMs(long nowMs) {
+        return Math.max(nowMs, irregularUntilMs) - nowMs;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.gangway.log.replication;
+
+import java.util.List;
+
+/**
+ * What a log node tells its peers about the input topics.
+ *
+ * @param runningTimeMs a monotonic time of this incarnation that stands still while it is paused
+ * @param availableShardIds the input shards that it leads and that accept producers' batches
+ * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
+ *     link is not taken for a fault
+ */
+public record NodeReport(
+        long incarnation,
+        long runningTimeMs,
+        List<Integer> availableShardIds,
+        List<Integer> relayedShardIds,
+        List<WrittenTopic> writtenTopics) {
+
+    /**
+     * A topic that has had a record.
+     *
+     * @param irregularForMs for how much longer the topic counts as having an irregular producer
+     */
+    public record WrittenTopic(int topicId, long irregularForMs) {}
+
+    /** A node has refused a batch, because it lacks space or else because it is not the serving leader. */
+    public record Refusal(int topicId, boolean noSpace) {}
+}

@@ -1,0 +1,234 @@
+package dev.gangway.log;
+
+import static dev.gangway.protocol.log.Fault.COLD_START;
+import static dev.gangway.protocol.log.Fault.DELAY;
+import static dev.gangway.protocol.log.Fault.LEADER_CHANGE;
+import static dev.gangway.protocol.log.Fault.RECONNECT;
+import static dev.gangway.protocol.log.Fault.REFUSAL;
+import static dev.gangway.protocol.log.Fault.SILENT_NODE;
+import static dev.gangway.protocol.log.Fault.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.EventPoller;
+import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Observes shard 1, led by log0. Shard 2 is led by log1, and log2 leads no input shard. */
+class FaultEventsTest {
+    private final LogCluster cluster = new LogCluster(2);
+    private final EventPoller poller = new EventPoller(cluster);
+    private final List<String> rejoinedNodeIds = new ArrayList<>();
+    private List<FaultReport> initialReports = List.of();
+
+    @BeforeEach
+    void writeFirstRecordToTheOtherShard() {
+        initialReports = pollReports(500);
+        produceRecord(1, 3);
+        initialReports = Stream.concat(initialReports.stream(), pollReports(500).stream())
+                .toList();
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.callService(nodeId, service -> service.setRejoinListener(() -> rejoinedNodeIds.add(nodeId)));
+        }
+    }
+
+    private void produceRecord(long connectionId, int partition) {
+        cluster.produceBatch(connectionId, partition, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0));
+    }
+
+    private List<FaultReport> pollReports(long durationMs) {
+        return decodeReports(poller.pollEvents(durationMs));
+    }
+
+    private static List<FaultReport> decodeReports(List<LogEvent> events) {
+        return events.stream()
+                .filter(event -> event.kind() == LogEvent.Kind.FAULTS)
+                .map(event -> FaultReport.decodeReport(event.value()))
+                .toList();
+    }
+
+    private static Set<Fault> collectFaults(List<FaultReport> reports) {
+        return Stream.of(Fault.values())
+                .filter(fault -> reports.stream().anyMatch(report -> report.containsFault(fault)))
+                .collect(Collectors.toSet());
+    }
+
+    private static FaultReport getLast(List<FaultReport> reports) {
+        return reports.get(reports.size() - 1);
+    }
+
+    private long getTimeMs() {
+        return cluster.getSimulator().getCurrentTimeMs();
+    }
+
+    @Test
+    void coldStartEndsWithTheFirstRecordOfAnyShard() {
+        assertThat(initialReports.get(0).ongoing()).contains(COLD_START);
+        assertThat(getLast(initialReports).ongoing()).isEmpty();
+    }
+
+    @Test
+    void killedLeaderIsNotSilent() {
+        long failureMs = getTimeMs();
+        cluster.getHost("log0").killProcess();
+        List<LogEvent> events = poller.pollEvents(1_500);
+
+        assertThat(events.get(0).sinceMs()).isBetween(failureMs - 15, failureMs);
+        assertThat(collectFaults(decodeReports(events))).contains(LEADER_CHANGE).doesNotContain(SILENT_NODE);
+        assertThat(getLast(decodeReports(events)).ongoing()).isEmpty();
+        cluster.runForMs(5_000);
+        cluster.getHost("log0").restartProcess();
+        assertThat(pollReports(2_000)).isEmpty();
+    }
+
+    @Test
+    void killOfAnotherShardsLeaderIsReportedAtOnce() {
+        cluster.getHost("coordinator").pauseProcess();
+        cluster.getHost("log1").killProcess();
+
+        assertThat(pollReports(40))
+                .singleElement()
+                .extracting(FaultReport::ongoing)
+                .isEqualTo(Set.of(UNAVAILABLE));
+        assertThat(isFailingOver()).isTrue();
+        assertThat(pollReports(5_000)).isEmpty();
+        assertThat(isFailingOver()).isFalse();
+    }
+
+    private boolean isFailingOver() {
+        return cluster.<Boolean>awaitResult(result -> cluster.callService(
+                "log0", service -> result.accept(service.isFailingOver(FakeCoordinator.INPUT_TOPIC))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {40, 100, 250})
+    void shortPauseIsReportedBeforeTheClockPassesIt(long pauseMs) {
+        long startMs = getTimeMs();
+        cluster.getHost("log0").pauseProcess();
+        cluster.runForMs(pauseMs);
+        cluster.getHost("log0").resumeProcess();
+        LogEvent event = poller.pollEvents(200).get(0);
+
+        assertThat(event.sinceMs()).isLessThanOrEqualTo(startMs);
+        assertThat(FaultReport.decodeReport(event.value()).occurred()).contains(DELAY);
+        assertThat(FaultReport.decodeReport(event.value()).delayMs()).isGreaterThanOrEqualTo(pauseMs);
+    }
+
+    @Test
+    void stalledCommitIsADelay() {
+        cluster.getHost("log1").pauseProcess();
+        cluster.getHost("log2").pauseProcess();
+        cluster.callService("log0", service -> appendRecord(service, 0));
+        cluster.runForMs(120);
+        cluster.getHost("log1").resumeProcess();
+        cluster.getHost("log2").resumeProcess();
+
+        assertThat(pollReports(300)).extracting(FaultReport::ongoing).containsExactly(Set.of(DELAY), Set.of());
+    }
+
+    private static void appendRecord(PartitionService service, int partition) {
+        service.appendBatches(
+                9,
+                FakeCoordinator.INPUT_TOPIC,
+                List.of(new PartitionService.ProducedBatch(
+                        partition, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0), result -> {})));
+    }
+
+    @Test
+    void pausedFormerLeaderIsSilentUntilItResumes() {
+        cluster.getHost("log1").pauseProcess();
+        assertThat(getLast(pollReports(10_000)).ongoing()).containsExactly(SILENT_NODE);
+        cluster.getHost("log1").resumeProcess();
+        List<FaultReport> reports = pollReports(1_000);
+
+        assertThat(getLast(reports).ongoing()).isEmpty();
+        assertThat(collectFaults(reports)).doesNotContain(RECONNECT);
+        assertThat(rejoinedNodeIds).isEmpty();
+    }
+
+    @Test
+    void silenceEndsWhenThePausedNodeIsKilled() {
+        cluster.getHost("log1").pauseProcess();
+        pollReports(5_000);
+        cluster.getHost("log1").killProcess();
+
+        assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
+    }
+
+    @Test
+    void formerLeaderReturnsFromAPartition() {
+        cluster.getSimulator().getNetwork().isolateHost(cluster.getHost("log1"));
+        assertThat(getLast(pollReports(10_000)).ongoing()).containsExactly(SILENT_NODE);
+        cluster.getSimulator().getNetwork().healAllLinks();
+
+        assertThat(pollReports(3_000).get(0))
+                .extracting(FaultReport::ongoing, FaultReport::occurred)
+                .containsExactly(Set.of(), Set.of(RECONNECT));
+        assertThat(rejoinedNodeIds).containsExactly("log1");
+    }
+
+    @Test
+    void restartOfAllNodesAwaitsUnknownProducersAndKeepsEarlierEvents() {
+        cluster.produceBatches(0, 40);
+        pollReports(500);
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getHost(nodeId).killProcess();
+            cluster.getHost(nodeId).restartProcess();
+        }
+        cluster.awaitHealthy();
+        FaultReport report = pollReports(500).get(0);
+
+        assertThat(report.occurred()).contains(RECONNECT);
+        assertThat(report.irregularProducers()).isTrue();
+        assertThat(decodeReports(new EventPoller(cluster).pollEvents(100))).startsWith(initialReports.get(0));
+    }
+
+    @Test
+    void refusalByAnotherNodeIsReportedAtOnce() {
+        long refusalMs = getTimeMs();
+        cluster.callService("log2", service -> appendRecord(service, 0));
+
+        assertThat(poller.pollEvents(100)).singleElement().satisfies(event -> {
+            assertThat(event.sinceMs()).isLessThan(refusalMs + 10);
+            assertThat(FaultReport.decodeReport(event.value()).occurred()).containsExactly(REFUSAL);
+        });
+    }
+
+    @Test
+    void everyLeaderLearnsOfAProducerThatOmitsPartitions() {
+        assertThat(pollReports(1_000)).isEmpty();
+        produceRecord(1, 3);
+        assertThat(pollReports(500)).singleElement().matches(FaultReport::irregularProducers);
+
+        cluster.runForMs(60_000);
+        cluster.callService("log2", service -> appendRecord(service, 0));
+        assertThat(pollReports(100)).singleElement().matches(report -> !report.irregularProducers());
+    }
+
+    @Test
+    void failedFollowerIsNoFault() {
+        cluster.getHost("log2").cutPower();
+
+        assertThat(pollReports(5_000)).isEmpty();
+    }
+
+    @Test
+    void oneBrokenLinkIsNoFault() {
+        cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log1"));
+
+        assertThat(pollReports(5_000)).isEmpty();
+    }
+}

@@ -1,0 +1,226 @@
+package dev.gangway.operators.watermark;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers that give producers time to retry. The log stores the faults, and the job file sets the durations.
+ *
+ * <p>Each fault has its own hold, from the clock before the fault until a wait after its end. Holds overlap, so a
+ * series of faults delays the watermark without stopping it. No wait elapses while producers cannot append.
+ */
+final class FaultHolds {
+    static final long NO_HOLD = Long.MAX_VALUE;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final List<Fault> FAULTS = List.of(Fault.values());
+
+    private final JobSpec.Source source;
+    private final List<Hold> holds = new ArrayList<>();
+    private long lastReportMs = Watermarks.MIN;
+    private long lastExpiryMs = Watermarks.MIN;
+
+    private static final class Hold {
+        final Fault fault;
+        /** The clock at which the watermark stops. */
+        long startMs;
+
+        long faultBeginMs;
+        long expiryMs = NEVER;
+        boolean ongoing = true;
+        /** Whether the topic has producers that the partition's reader does not know. */
+        boolean irregularProducers;
+
+        Hold(Fault fault, long startMs, long faultBeginMs) {
+            this.fault = fault;
+            this.startMs = startMs;
+            this.faultBeginMs = faultBeginMs;
+        }
+    }
+
+    FaultHolds(JobSpec.Source source) {
+        this.source = source;
+    }
+
+    /** Requires {@link #removeExpiredHolds} with {@code sinceMs}. New holds begin at {@code startMs}. */
+    void observeReport(FaultReport report, long startMs, long sinceMs, long timeMs) {
+        boolean clockJumped = report.containsFault(Fault.UNAVAILABLE) || report.containsFault(Fault.LEADER_CHANGE);
+        long suspendedMs = isSuspended() ? timeMs - lastReportMs : clockJumped ? timeMs - sinceMs : 0;
+        for (Hold hold : holds) {
+            hold.expiryMs += hold.expiryMs == NEVER ? 0 : suspendedMs;
+        }
+        for (Fault fault : FAULTS) {
+            if (report.containsFault(fault) && findOngoingHold(fault) == null) {
+                addHold(new Hold(fault, startMs, timeMs));
+            }
+        }
+        for (Hold hold : holds) {
+            hold.irregularProducers |= report.irregularProducers();
+            if (hold.ongoing) {
+                updateExpiry(hold, report, timeMs);
+            }
+        }
+        lastReportMs = timeMs;
+    }
+
+    /** A fault that ends or explains an ongoing one concerns the same waiting producers, so it takes over its start. */
+    private void addHold(Hold hold) {
+        for (Hold cause : holds) {
+            if (cause.ongoing
+                    && (cause.fault == Fault.UNAVAILABLE
+                            || (cause.fault == Fault.SILENT_NODE && hold.fault == Fault.RECONNECT))) {
+                hold.startMs = Math.min(hold.startMs, cause.startMs);
+                hold.irregularProducers |= cause.irregularProducers;
+            }
+        }
+        holds.add(hold);
+    }
+
+    private void updateExpiry(Hold hold, FaultReport report, long timeMs) {
+        if (hold.fault == Fault.DELAY || hold.fault == Fault.UNAVAILABLE) {
+            hold.faultBeginMs = Math.min(hold.faultBeginMs, timeMs - report.delayMs());
+        }
+        hold.ongoing = report.ongoing().contains(hold.fault);
+        if (!hold.ongoing) {
+            hold.expiryMs = timeMs + computeWaitMs(hold.fault, timeMs - hold.faultBeginMs);
+        } else if (hold.fault == Fault.SILENT_NODE) {
+            long expiryMs = timeMs - report.silenceMs() + source.failoverTimeoutMs();
+            hold.expiryMs = hold.expiryMs == NEVER ? expiryMs : Math.max(hold.expiryMs, expiryMs);
+        }
+    }
+
+    /** Without an error, clients wait only for their queues and for TCP, whose backoff grows with the duration. */
+    private long computeWaitMs(Fault fault, long durationMs) {
+        return switch (fault) {
+            case DELAY, UNAVAILABLE -> Math.min(2 * durationMs, source.retryTimeoutMs());
+            case LEADER_CHANGE, REFUSAL, NO_SPACE, SILENT_NODE -> source.retryTimeoutMs();
+            case RECONNECT -> source.reconnectTimeoutMs();
+            case COLD_START -> source.producerTimeoutMs();
+        };
+    }
+
+    void removeExpiredHolds(long clockMs) {
+        if (holds.isEmpty() || isSuspended()) {
+            return;
+        }
+        for (int index = holds.size() - 1; index >= 0; index--) {
+            if (holds.get(index).expiryMs <= clockMs) {
+                lastExpiryMs = Math.max(lastExpiryMs, holds.remove(index).expiryMs);
+            }
+        }
+    }
+
+    private boolean isSuspended() {
+        return findOngoingHold(Fault.UNAVAILABLE) != null || findOngoingHold(Fault.NO_SPACE) != null;
+    }
+
+    private @Nullable Hold findOngoingHold(Fault fault) {
+        for (int index = 0; index < holds.size(); index++) {
+            if (holds.get(index).ongoing && holds.get(index).fault == fault) {
+                return holds.get(index);
+            }
+        }
+        return null;
+    }
+
+    /** The clock since which the log may have kept a known producer waiting, or {@link #NO_HOLD}. */
+    long getEarliestStartMs() {
+        long startMs = NO_HOLD;
+        for (int index = 0; index < holds.size(); index++) {
+            if (holds.get(index).fault != Fault.COLD_START) {
+                startMs = Math.min(startMs, holds.get(index).startMs);
+            }
+        }
+        return startMs;
+    }
+
+    /** Whether a fault can explain the delay of a record with {@code eventTimeMs}. */
+    boolean mayHaveDelayed(long eventTimeMs) {
+        return !holds.isEmpty() || eventTimeMs < lastExpiryMs;
+    }
+
+    /**
+     * The clock that the watermark may follow, at most {@code clockMs}.
+     *
+     * @param allSteady whether every producer that the partition's reader knows is steady, and so holds by itself
+     */
+    long limitClockMs(long clockMs, boolean allSteady) {
+        long limitMs = clockMs;
+        for (int index = 0; index < holds.size(); index++) {
+            limitMs = Math.min(limitMs, limitClockMs(holds.get(index), clockMs, allSteady));
+        }
+        return limitMs;
+    }
+
+    /** A cold start trails the clock instead of stopping it, since a topic may stay empty for any time. */
+    private long limitClockMs(Hold hold, long clockMs, boolean allSteady) {
+        if (hold.fault == Fault.COLD_START) {
+            return clockMs - source.producerTimeoutMs();
+        }
+        return allSteady && !hold.irregularProducers ? clockMs : hold.startMs;
+    }
+
+    /**
+     * The clock below which nothing holds. A job pins the input above its watermark, so what it waited for before a
+     * lasting lack of space may be what fills the disk.
+     */
+    long getMinimumClockMs(long clockMs) {
+        Hold hold = findOngoingHold(Fault.NO_SPACE);
+        return hold != null && clockMs - hold.faultBeginMs >= source.failoverTimeoutMs()
+                ? hold.startMs
+                : Watermarks.MIN;
+    }
+
+    /** Of the holds that determine {@link #limitClockMs}, the one that lasts longest. */
+    @Nullable
+    WatermarkHold describeHold(long clockMs, boolean allSteady) {
+        long limitMs = limitClockMs(clockMs, allSteady);
+        Hold longest = null;
+        for (Hold hold : holds) {
+            if (limitMs < clockMs
+                    && limitClockMs(hold, clockMs, allSteady) == limitMs
+                    && (longest == null || hold.expiryMs > longest.expiryMs)) {
+                longest = hold;
+            }
+        }
+        // The clock before a shard's first entry is 0.
+        return longest == null
+                ? null
+                : WatermarkHold.createForFault(
+                        longest.fault, longest.startMs > 0 ? longest.startMs : longest.faultBeginMs);
+    }
+
+    void writeState(ByteWriter output) {
+        output.writeZigzag(lastReportMs);
+        output.writeZigzag(lastExpiryMs);
+        output.writeVarint(holds.size());
+        for (Hold hold : holds) {
+            output.writeByte(FAULTS.indexOf(hold.fault));
+            output.writeZigzag(hold.startMs);
+            output.writeZigzag(hold.faultBeginMs);
+            output.writeZigzag(hold.expiryMs);
+            output.writeByte(hold.ongoing ? 1 : 0);
+            output.writeByte(hold.irregularProducers ? 1 : 0);
+        }
+    }
+
+    void readState(ByteReader input) {
+        lastReportMs = input.readZigzag();
+        lastExpiryMs = input.readZigzag();
+        for (long count = input.readVarint(); count > 0; count--) {
+            Hold hold = new Hold(FAULTS.get(input.readByte()), input.readZigzag(), input.readZigzag());
+            hold.expiryMs = input.readZigzag();
+            hold.ongoing = input.readByte() != 0;
+            hold.irregularProducers = input.readByte() != 0;
+            holds.add(hold);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package dev.gangway.operators.watermark;
+
+import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
+import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
+import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.RecordBatches;
+
+/**
+ * One producer in one partition. It holds the watermark at its newest record while it is steady and at most {@code
+ * producer_timeout} behind, or while the backlog that a fault caused is arriving. No timeout ends during a fault's hold.
+ *
+ * <p>A continuous producer with few records for each partition is nearly always inside an idle gap in one of them. Its
+ * hold follows the clock through such gaps, and stands still while the log reports that it has paused.
+ */
+final class ProducerHold {
+    private static final long NONE = Watermarks.MIN;
+
+    /** The longest wait for the next batch of a backlog. */
+    private static final long BACKLOG_TIMEOUT_MS = 1000;
+
+    /** A backlog that does not shrink by this much within {@code failover_timeout} is the producer's own delay. */
+    private static final long MIN_CATCH_UP_MS = 1000;
+
+    private final JobSpec.Source source;
+    private final long producerId;
+    private final ProducerCadence cadence;
+    private long lastAppendMs;
+    private long newestTimeMs = NONE;
+    /** The append time of the batch with {@code newestTimeMs}. */
+    private long lastProgressMs;
+    /** Unless it is negative, the producer has come this close to the clock even without a record for this partition. */
+    private long estimatedLagMs = -1;
+    /** The clock at which the estimate stands still, or {@link #NONE}. */
+    private long pauseStartMs = NONE;
+
+    private long closeTimeMs = NONE;
+    /** When the backlog began or last shrank, or {@link #NONE} without a backlog. */
+    private long catchUpTimeMs = NONE;
+    /** The age of the backlog at {@code catchUpTimeMs}. */
+    private long catchUpLagMs;
+
+    ProducerHold(JobSpec.Source source, BatchSummary firstBatch) {
+        this.source = source;
+        producerId = firstBatch.getProducerId();
+        cadence = new ProducerCadence(firstBatch.getBaseSequence() == 0);
+        lastAppendMs = firstBatch.getAppendTimeMs();
+        lastProgressMs = lastAppendMs;
+    }
+
+    /** Reads the output of {@link #writeState}. */
+    ProducerHold(JobSpec.Source source, ByteReader input, long clockMs) {
+        this.source = source;
+        producerId = input.readZigzag();
+        cadence = new ProducerCadence(input, clockMs);
+        lastAppendMs = readTime(input, clockMs);
+        newestTimeMs = readTime(input, clockMs);
+        lastProgressMs = readTime(input, clockMs);
+        pauseStartMs = readTime(input, clockMs);
+        closeTimeMs = readTime(input, clockMs);
+        catchUpTimeMs = readTime(input, clockMs);
+        catchUpLagMs = input.readZigzag();
+        estimatedLagMs = input.readZigzag();
+    }
+
+    void writeState(ByteWriter output, long clockMs) {
+        output.writeZigzag(producerId);
+        cadence.writeState(output, clockMs);
+        for (long timeMs :
+                new long[] {lastAppendMs, newestTimeMs, lastProgressMs, pauseStartMs, closeTimeMs, catchUpTimeMs}) {
+            output.writeZigzag(timeMs == NONE ? -1 : clockMs - timeMs);
+        }
+        output.writeZigzag(catchUpLagMs);
+        output.writeZigzag(estimatedLagMs);
+    }
+
+    /** No stored time is after {@code clockMs}. */
+    private static long readTime(ByteReader input, long clockMs) {
+        long ageMs = input.readZigzag();
+        return ageMs < 0 ? NONE : clockMs - ageMs;
+    }
+
+    /** Whether even the newest record of the batch needs a hold to be on time. */
+    static boolean isBehind(JobSpec.Source source, BatchSummary batch) {
+        return needsHold(source, batch.getAppendTimeMs() - batch.getNewestTimeMs());
+    }
+
+    private static boolean needsHold(JobSpec.Source source, long ageMs) {
+        return ageMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+    }
+
+    long getProducerId() {
+        return producerId;
+    }
+
+    boolean isSteady() {
+        return cadence.isSteady();
+    }
+
+    /** The time at which the producer holds the watermark. It does not decrease with {@code clockMs}. */
+    long getProgressMs(long clockMs) {
+        return estimatedLagMs < 0 ? newestTimeMs : Math.max(newestTimeMs, getEstimateMs(clockMs));
+    }
+
+    private long getEstimateMs(long clockMs) {
+        return (pauseStartMs == NONE ? clockMs : pauseStartMs) - estimatedLagMs;
+    }
+
+    WatermarkHold describeHold(long clockMs) {
+        boolean backlog = hasBacklog(clockMs);
+        return new WatermarkHold(
+                backlog ? WatermarkHold.BACKLOG : WatermarkHold.STEADY_PRODUCER, newestTimeMs, producerId);
+    }
+
+    /**
+     * Once false, it stays false for all later clock values, until the next batch or log event.
+     *
+     * @param faultStartMs {@link FaultHolds#getEarliestStartMs}
+     */
+    boolean holdsWatermark(long clockMs, long faultStartMs) {
+        if (closeTimeMs != NONE
+                && (faultStartMs == FaultHolds.NO_HOLD || clockMs - closeTimeMs > source.producerTimeoutMs())) {
+            return false;
+        }
+        long availableUntilMs = Math.min(clockMs, faultStartMs);
+        return newestTimeMs != NONE
+                && ((isSteady() && availableUntilMs - newestTimeMs <= source.producerTimeoutMs())
+                        || hasBacklog(availableUntilMs));
+    }
+
+    /** The batches of a short backlog follow each other quickly, so a short fault causes only a short wait. */
+    private boolean hasBacklog(long clockMs) {
+        if (catchUpTimeMs == NONE || clockMs - catchUpTimeMs > source.failoverTimeoutMs()) {
+            return false;
+        }
+        long timeoutMs = Math.min(BACKLOG_TIMEOUT_MS, 2 * (lastProgressMs - newestTimeMs));
+        return clockMs - lastProgressMs <= Math.max(timeoutMs, isSteady() ? source.producerTimeoutMs() : 0);
+    }
+
+    /** Whether the producer holds nothing, and has closed or been silent for so long that it starts anew. */
+    boolean isObsolete(long clockMs, long faultStartMs) {
+        long silenceMs = Math.min(clockMs, faultStartMs) - lastAppendMs;
+        return (closeTimeMs != NONE || silenceMs > Math.max(LONG_GAP_MS, source.producerTimeoutMs()))
+                && !holdsWatermark(clockMs, faultStartMs);
+    }
+
+    /** A client also closes its connection when a request times out, so during a fault it may still return. */
+    void observeClose(long clockMs) {
+        closeTimeMs = clockMs;
+    }
+
+    void observeFault() {
+        estimatedLagMs = -1;
+    }
+
+    /** The estimate continues after a pause where it stood, until a batch shows the producer's delay. */
+    void setPaused(boolean paused, long clockMs) {
+        if (estimatedLagMs >= 0) {
+            estimatedLagMs = clockMs - getEstimateMs(clockMs);
+            pauseStartMs = paused ? clockMs : NONE;
+        }
+    }
+
+    /**
+     * @param backlog whether the batch is behind and on time, and a fault can explain that
+     * @param duringFault whether a fault's hold is in effect
+     */
+    void observeBatch(BatchSummary batch, boolean backlog, boolean duringFault) {
+        long appendTimeMs = batch.getAppendTimeMs();
+        cadence.observeGap(
+                batch, appendTimeMs - lastAppendMs, newestTimeMs, needsHold(source, batch.getDelayMs()), duringFault);
+        lastAppendMs = appendTimeMs;
+        closeTimeMs = NONE;
+        // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
+        if (batch.getNewestTimeMs() <= newestTimeMs) {
+            estimatedLagMs = batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG) ? estimatedLagMs : -1;
+            return;
+        }
+        long lagMs = appendTimeMs - batch.getNewestTimeMs();
+        boolean hadBacklog = hasBacklog(appendTimeMs);
+        if (!isBehind(source, batch) || (!hadBacklog && !backlog)) {
+            catchUpTimeMs = NONE;
+        } else if (backlog || lagMs <= catchUpLagMs - MIN_CATCH_UP_MS) {
+            catchUpTimeMs = appendTimeMs;
+            catchUpLagMs = lagMs;
+        }
+        newestTimeMs = batch.getNewestTimeMs();
+        lastProgressMs = appendTimeMs;
+        boolean estimable = batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)
+                && cadence.hasIdleGaps(appendTimeMs)
+                && lagMs <= REGULAR_GAP_MS
+                && !duringFault;
+        estimatedLagMs = estimable ? Math.max(PAUSE_MS, batch.getDelayMs()) : -1;
+        pauseStartMs = NONE;
+    }
+}

@@ -1,0 +1,252 @@
+package dev.gangway.operators.watermark;
+
+import static dev.gangway.protocol.log.Fault.COLD_START;
+import static dev.gangway.protocol.log.Fault.LEADER_CHANGE;
+import static dev.gangway.protocol.log.Fault.NO_SPACE;
+import static dev.gangway.protocol.log.Fault.RECONNECT;
+import static dev.gangway.protocol.log.Fault.REFUSAL;
+import static dev.gangway.protocol.log.Fault.SILENT_NODE;
+import static dev.gangway.protocol.log.Fault.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The job has a {@code failover_timeout} of 45 s, and the other defaults. */
+class FaultHoldTest extends PartitionDriver {
+    private final long startMs = nowMs;
+
+    private void assertHeldFor(long timeMs, long durationMs) {
+        advanceTime(durationMs - 1);
+        assertHeldAt(timeMs);
+        advanceTime(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DELAY, 100, 200",
+        "DELAY, 35000, 2500",
+        "UNAVAILABLE, 400, 800",
+        "LEADER_CHANGE, 10, 2500",
+        "REFUSAL, 1, 2500",
+        "RECONNECT, 600000, 12000"
+    })
+    void holdsFromBeforeTheFaultUntilProducersHaveRetried(Fault fault, long durationMs, long expectedWaitMs) {
+        reportPastFaults(durationMs, fault);
+        assertThat(watermark.describeHold()).isEqualTo(WatermarkHold.createForFault(fault, startMs));
+        assertHeldFor(startMs, expectedWaitMs);
+        assertFollowsClock();
+    }
+
+    @Test
+    void freshRecordEndsNoHold() {
+        flags = 0;
+        reportPastFaults(500, LEADER_CHANGE);
+        produceFreshEvents(2000, 10);
+        appendEvents(startMs);
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
+    void seriesOfRefusalsDelaysTheWatermarkWithoutStoppingIt() {
+        for (int count = 0; count < 20; count++) {
+            reportPastFaults(1, REFUSAL);
+            advanceTime(999);
+        }
+        assertHeldAt(nowMs - 2000);
+    }
+
+    @Test
+    void waitDoesNotElapseDuringALaterUnavailability() {
+        reportPastFaults(500, LEADER_CHANGE);
+        advanceTime(999);
+        long secondStartMs = nowMs;
+        reportOngoingFaults(UNAVAILABLE);
+        advanceTime(60_000);
+        reportOngoingFaults();
+        assertHeldFor(startMs, 1501);
+        assertHeldAt(secondStartMs);
+    }
+
+    @Test
+    void silentNodeHoldsUntilFailoverTimeoutAfterItsLastAnswer() {
+        reportFaults(1000, new FaultReport(Set.of(SILENT_NODE), Set.of(LEADER_CHANGE), true, 0, 1000));
+        assertThat(watermark.describeHold()).isEqualTo(WatermarkHold.createForFault(SILENT_NODE, startMs));
+        assertHeldFor(startMs, 44_000);
+        assertFollowsClock();
+        reportOngoingFaults();
+        assertFollowsClock();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2500", "true, 12000"})
+    void returnOfASilentNodeStartsTheWaitForRetries(boolean partitioned, long expectedWaitMs) {
+        reportOngoingFaults(UNAVAILABLE);
+        advanceTime(700);
+        reportOngoingFaults(SILENT_NODE);
+        advanceTime(20_000);
+        reportPastFaults(1, partitioned ? new Fault[] {RECONNECT} : new Fault[0]);
+        assertHeldFor(startMs, expectedWaitMs);
+        assertFollowsClock();
+    }
+
+    @Test
+    void lackOfSpaceHoldsForAsLongAsItLasts() {
+        reportOngoingFaults(NO_SPACE);
+        advanceTime(3_600_000);
+        reportOngoingFaults();
+        assertHeldFor(startMs, 2500);
+        assertFollowsClock();
+    }
+
+    /** The input that an earlier hold pins may be what fills the disk. */
+    @Test
+    void lastingLackOfSpaceEndsEarlierHolds() {
+        reportOngoingFaults(SILENT_NODE);
+        advanceTime(30_000);
+        long fullMs = nowMs;
+        reportOngoingFaults(SILENT_NODE, NO_SPACE);
+        assertHeldFor(startMs, 45_000);
+        assertHeldAt(fullMs);
+    }
+
+    @Test
+    void backlogThatOutlastsTheWaitMakesNothingLate() {
+        flags = 0;
+        newestMs = nowMs;
+        reportPastFaults(300_000, RECONNECT);
+        drainBacklog(400);
+        assertThat(lateCount).isZero();
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void backlogThatStopsArrivingHoldsForOneSecond() {
+        flags = 0;
+        reportPastFaults(5000, LEADER_CHANGE);
+        advanceTime(2400);
+        appendEvents(startMs, startMs + 10);
+        advanceTime(1000);
+        assertThat(watermark.describeHold()).isEqualTo(new WatermarkHold(WatermarkHold.BACKLOG, newestMs, producerId));
+        advanceTime(1);
+        assertFollowsClock();
+    }
+
+    @Test
+    void resentDuplicatesDoNotProlongAHold() {
+        flags = 0;
+        reportPastFaults(5000, LEADER_CHANGE);
+        advanceTime(2400);
+        appendEvents(startMs + 10);
+        advanceTime(100);
+        assertFollowsClock();
+    }
+
+    @Test
+    void producerThatNeverCatchesUpHoldsForFailoverTimeout() {
+        flags = 0;
+        reportPastFaults(10_000, LEADER_CHANGE);
+        while (nowMs < startMs + 10_000 + 2500 + 10_000 + 45_000 + 100) {
+            appendEvents(nowMs - 10_000, nowMs - 10_000);
+            advanceTime(100);
+        }
+        assertFollowsClock();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsOnlyForSteadyProducersUnlessTheTopicHasOthers(boolean irregular) {
+        irregularProducers = irregular;
+        produceFreshEvents(1000, 10);
+        long faultMs = nowMs;
+        reportOngoingFaults(SILENT_NODE);
+        advanceTime(1000);
+        drainBacklog(10);
+        advanceTime(0);
+        assertHeldAt(irregular ? faultMs : nowMs);
+    }
+
+    @Test
+    void waitsIfThePartitionHasAProducerThatIsNotSteady() {
+        produceFreshEvents(1000, 10);
+        long faultMs = nowMs;
+        producerId++;
+        appendEvents(nowMs);
+        producerId--;
+        reportPastFaults(10, LEADER_CHANGE);
+        produceFreshEvents(2400, 10);
+        assertHeldAt(faultMs);
+    }
+
+    @Test
+    void waitsIfTheSteadyProducersHadStopped() {
+        produceFreshEvents(1000, 10);
+        advanceTime(2001);
+        long faultMs = nowMs;
+        reportPastFaults(10, LEADER_CHANGE);
+        assertHeldFor(faultMs, 2500);
+        assertFollowsClock();
+    }
+
+    /** Its buffer fills with the records for the silent node, and it then blocks for every partition. */
+    @Test
+    void steadyProducerMayBlockLongAfterTheFailover() {
+        produceFreshEvents(1000, 10);
+        reportOngoingFaults(SILENT_NODE);
+        produceFreshEvents(12_000, 10);
+        advanceTime(18_000);
+        assertHeldByProducer();
+        drainBacklog(150);
+        assertThat(lateCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closeDuringAFaultCountsOnlyAfterProducerTimeout(boolean reconnects) {
+        produceFreshEvents(1000, 10);
+        reportOngoingFaults(SILENT_NODE);
+        advanceTime(15_000);
+        closeConnection();
+        advanceTime(2000);
+        assertHeldByProducer();
+        if (reconnects) {
+            appendEvents(newestMs + 10);
+            advanceTime(10_000);
+            assertHeldByProducer();
+        } else {
+            advanceTime(1);
+            assertFollowsClock();
+        }
+    }
+
+    @Test
+    void emptyTopicLeavesItsFirstProducersProducerTimeout() {
+        flags = 0;
+        reportOngoingFaults(COLD_START);
+        advanceTime(600_000);
+        assertHeldAt(nowMs - 2000);
+        reportOngoingFaults();
+        newestMs = nowMs - 1500;
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+        advanceTime(500);
+        assertFollowsClock();
+    }
+
+    @Test
+    void holdThatTheRulesOfAnEarlierReleaseBeganSurvivesTheUpgrade() {
+        watermark.observeLogEvent(new LogEvent(LogEvent.Kind.OUTAGE, nowMs + 1000, nowMs, -1));
+        advanceTime(1200);
+        reportPastFaults(60_000, RECONNECT);
+        assertHeldFor(startMs, 12_000);
+        assertFollowsClock();
+    }
+}

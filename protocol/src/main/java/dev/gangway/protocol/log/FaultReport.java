@@ -1,0 +1,57 @@
+package dev.gangway.protocol.log;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * What a shard's leader knows about its topic's faults. A report replaces the previous one: a fault that it does not
+ * list as ongoing has ended.
+ *
+ * <p>Stored layout, from the lowest bit: ongoing (8 bits), occurred (8), irregularProducers (1), delayMs (15),
+ * silenceMs (31). Longer durations are clamped.
+ *
+ * @param occurred the faults that ended since the previous report, which may not have listed them
+ * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
+ *     reader may never have seen
+ * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}
+ * @param silenceMs for {@code SILENT_NODE}, the shortest silence of such a node
+ */
+@SuppressWarnings("EnumOrdinal") // The stored form of a fault is its position.
+public record FaultReport(
+        Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
+    private static final int OCCURRED_SHIFT = 8;
+    private static final int IRREGULAR_SHIFT = 16;
+    private static final int DELAY_SHIFT = 17;
+    private static final int SILENCE_SHIFT = 32;
+
+    public boolean containsFault(Fault fault) {
+        return ongoing.contains(fault) || occurred.contains(fault);
+    }
+
+    public long encodeReport() {
+        return encodeFaults(ongoing)
+                | encodeFaults(occurred) << OCCURRED_SHIFT
+                | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
+                | Math.min(delayMs, Short.MAX_VALUE) << DELAY_SHIFT
+                | Math.min(silenceMs, Integer.MAX_VALUE) << SILENCE_SHIFT;
+    }
+
+    public static FaultReport decodeReport(long bits) {
+        return new FaultReport(
+                decodeFaults(bits),
+                decodeFaults(bits >>> OCCURRED_SHIFT),
+                (bits >>> IRREGULAR_SHIFT & 1) != 0,
+                bits >>> DELAY_SHIFT & Short.MAX_VALUE,
+                bits >>> SILENCE_SHIFT);
+    }
+
+    private static long encodeFaults(Set<Fault> faults) {
+        return faults.stream().mapToLong(fault -> 1L << fault.ordinal()).sum();
+    }
+
+    private static Set<Fault> decodeFaults(long bits) {
+        Set<Fault> faults = EnumSet.allOf(Fault.class);
+        faults.removeIf(fault -> (bits >>> fault.ordinal() & 1) == 0);
+        return faults;
+    }
+}
