@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.SimulatedNetwork;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.verifier.recount.LogRecord;
@@ -30,9 +31,7 @@ class ShardLossTest {
     @Test
     void oldDisksOnAllReplicasWaitUntilTheNewestReturns() {
         fixture.produceRecords(TOPIC, 1);
-        List<SimulatedDisk.Snapshot> oldDisks = cluster.getLogNodes().stream()
-                .map(host -> host.getDisk().takeSnapshot())
-                .toList();
+        List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
         fixture.produceRecords(TOPIC, 1);
         fixture.runForSeconds(1);
         fixture.simulator.getHosts().forEach(SimulatedHost::cutPower);
@@ -82,6 +81,31 @@ class ShardLossTest {
         assertEveryRecordIsProcessed(refill);
     }
 
+    /** Without heartbeats the coordinators record no position of the shard, but the job still commits. */
+    @Test
+    void offsetsThatAJobHasCommittedAreRecordedPositionsToo() {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        SimulatedNetwork network = fixture.simulator.getNetwork();
+        cluster.getLogNodes().forEach(log -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(log, peer)));
+        List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
+        fixture.produceRecords(TOPIC, 2, new History());
+        cluster.getLogNodes().forEach(SimulatedHost::cutPower);
+        network.healAllLinks();
+        for (int index = 0; index < 3; index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+
+        ClusterStatus status =
+                fixture.waitUntil(current -> current.shards().get(0).waitsFor().needsConsent());
+
+        assertThat(status.shards().get(0).detail()).contains("but job job has read up to offset=");
+        assertThat(fixture.acceptDataLoss().jobs()).anyMatch(job -> job.effect().contains("has read at least"));
+        fixture.waitUntil(current -> current.shards().get(0).available());
+    }
+
     @Test
     void abandoningTheLastMissingReplicaReportsTheLoss() {
         fixture.submitJob(JOB);
@@ -101,6 +125,12 @@ class ShardLossTest {
         }
         fixture.awaitReplication();
         fixture.produceRecords(TOPIC, 1, new History());
+    }
+
+    private List<SimulatedDisk.Snapshot> takeSnapshots() {
+        return cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
     }
 
     /** Leaves log-0 and log-1 stopped, and log-2 running without the last two seconds, which the job has read. */

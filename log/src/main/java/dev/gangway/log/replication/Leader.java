@@ -151,7 +151,10 @@ public final class Leader {
         if (ownLog.needsTruncation(bestLog)) {
             replica.reloadStore(ownLog.findRetainedEnd(bestLog));
         } else if (bestPeerId == null) {
-            startTerm();
+            loss = LossCheck.findLostInput(replica.getReadOffsets(), store);
+            if (loss == null) {
+                startTerm();
+            }
         } else {
             adoptLog(bestPeerId, bestLog);
         }
@@ -164,7 +167,12 @@ public final class Leader {
                     @Override
                     public void onAdopted() {
                         closeAdoption();
-                        startTerm();
+                        if (LossCheck.findLostInput(replica.getReadOffsets(), store) == null) {
+                            startTerm();
+                        } else {
+                            // The next election finds this log the most complete one, and reports the loss.
+                            replica.endTerm();
+                        }
                     }
 
                     @Override

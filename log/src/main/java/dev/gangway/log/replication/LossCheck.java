@@ -1,5 +1,7 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.log.partition.PartitionTable;
+import dev.gangway.log.partition.ShardStore;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
@@ -13,6 +15,25 @@ final class LossCheck {
     static final String REMEDY = "restore the lost files, or run cluster force-recovery --accept-data-loss";
 
     private LossCheck() {}
+
+    /**
+     * Returns null unless a job has read records that {@code adoptedStore} lacks. Its offsets can be newer than the recorded
+     * position, and it would skip the records that refill them.
+     */
+    static @Nullable RecoveryWait findLostInput(List<ReadOffset> readOffsets, ShardStore adoptedStore) {
+        PartitionTable partitions = adoptedStore.getState().getPartitions();
+        for (ReadOffset read : readOffsets) {
+            long endOffset = partitions.getNextOffset(partitions.findSlot(read.topicId(), read.partition()));
+            if (read.offset() > endOffset) {
+                return new RecoveryWait(
+                        Wait.RECORDED_POSITION,
+                        0,
+                        "partition=" + read.partition() + " ends at offset=" + endOffset + ", but job " + read.jobName()
+                                + " has read up to offset=" + read.offset() + "; " + REMEDY);
+            }
+        }
+        return null;
+    }
 
     /** Returns null if the leader may continue from {@code bestLog}. */
     static @Nullable RecoveryWait findLoss(

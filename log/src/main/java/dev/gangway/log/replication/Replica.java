@@ -37,6 +37,7 @@ public final class Replica implements ShardLog.Listener {
     private final Runnable changeListener;
     private ShardInfo shard;
     private RecordedPosition recordedPosition;
+    private List<ReadOffset> readOffsets = List.of();
     private long segmentBytes;
     private boolean healthy;
     private long promisedTerm;
@@ -81,6 +82,15 @@ public final class Replica implements ShardLog.Listener {
     /** Precedes the assignment that it arrived with. */
     public void setRecordedPosition(RecordedPosition position) {
         recordedPosition = position;
+    }
+
+    /** Precedes the assignment that it arrived with. */
+    public void setReadOffsets(List<ReadOffset> offsets) {
+        readOffsets = offsets;
+    }
+
+    List<ReadOffset> getReadOffsets() {
+        return readOffsets;
     }
 
     RecordedPosition getRecordedPosition() {

@@ -2,6 +2,7 @@ package dev.gangway.log.service;
 
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
+import dev.gangway.log.replication.ReadOffset;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.log.storage.ShardFiles;
@@ -12,6 +13,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,17 @@ final class Shard {
         topics = shardTopics;
         retention = new RetentionPolicy(info, shardTopics, pins);
         updateSpace();
+        replica.setReadOffsets(listReadOffsets(pins));
         replica.applyAssignment(info);
+    }
+
+    private List<ReadOffset> listReadOffsets(List<RetentionPin> pins) {
+        return pins.stream()
+                .flatMap(pin -> IntStream.range(0, pin.offsets().length)
+                        .filter(partition -> hasPartition(pin.topicId(), partition))
+                        .mapToObj(partition ->
+                                new ReadOffset(pin.jobName(), pin.topicId(), partition, pin.offsets()[partition])))
+                .toList();
     }
 
     /** Ignores a commit that is older than the newest known one. */
