@@ -92,6 +92,15 @@ class ReplicaMoveTest {
     }
 
     @Test
+    void shardWhoseOnlyFollowerLagsIsReportedUnavailable() {
+        LogWorkload log = new LogWorkload(3);
+        makeFollowerLag(log, Lag.BROKEN_LINK);
+        log.getHost(log.listFollowers().get(1)).killProcess();
+        log.runForMs(1_000);
+        assertThat(log.getStatus().unavailableShardCount()).isOne();
+    }
+
+    @Test
     void removalKeepsTheCopyWhileAnotherReplicaLags() {
         LogWorkload log = new LogWorkload(4);
         SimulatedHost leader = log.getHost(log.getShard().leader());

@@ -80,9 +80,7 @@ public final class ReplicaMover {
     }
 
     private @Nullable ShardInfo promoteLearner(ShardInfo shard, List<String> leavingIds) {
-        long inSyncCount = shard.replicas().stream()
-                .filter(nodeId -> health.isInSync(shard, nodeId))
-                .count();
+        long inSyncCount = health.countInSyncVoters(shard);
         boolean lacksVoter = shard.replicas().size() < shard.targetReplicas().size()
                 || leavingIds.stream().anyMatch(nodeId -> !health.isCaughtUp(shard, nodeId));
         return shard.learners().stream()

@@ -48,7 +48,7 @@ public final class ShardHealth {
         ShardReport report = findServingReport(shard);
         return report != null
                 && (report.stalledMs() < ShardLeaderSupervisor.STALLED_OPERATION_MS
-                        || listHealthyReplicas(shard).size() >= shard.countMajority());
+                        || countInSyncVoters(shard) >= shard.countCommitQuorum());
     }
 
     /** Whether the replica is alive and has lost nothing that it acknowledged. It may be far behind. */
@@ -67,6 +67,12 @@ public final class ShardHealth {
     public boolean isInSync(ShardInfo shard, String nodeId) {
         ShardReport report = findServingReport(shard);
         return report != null && report.progress().inSyncReplicas().contains(nodeId) && isHealthy(shard, nodeId);
+    }
+
+    long countInSyncVoters(ShardInfo shard) {
+        return shard.replicas().stream()
+                .filter(nodeId -> isInSync(shard, nodeId))
+                .count();
     }
 
     /** Whether the replica is in sync, and has all older segments too. */
