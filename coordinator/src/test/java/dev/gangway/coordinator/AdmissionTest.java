@@ -157,6 +157,8 @@ class AdmissionTest {
     @ValueSource(booleans = {false, true})
     void refusalWaitsNeitherForLogNodesNorForWorkersToFindANewLeader(boolean pausesLeader) {
         SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
+        cluster.submitJob("other", 1);
+        cluster.changeJob("other", AdminService::cancelJob);
         cluster.runForMs(3000);
         String oldLeaderId = cluster.consensus.getLeaderId();
         if (pausesLeader) {
@@ -172,6 +174,8 @@ class AdmissionTest {
         long startNs = cluster.simulator.getElapsedNs();
 
         assertRefused(() -> cluster.submitJob("job", 5), Kind.REFUSED_FOR_SLOTS, "needs 20 slots, but 16 are free");
+        JobSpec usedOutput = JobSpecs.createSpec("job", 1, List.of(JobSpecs.createWindow(1, "other-cards")));
+        assertRefused(() -> cluster.submitJob(usedOutput), Kind.CONFLICT, "other-cards already exists");
 
         assertThat(Duration.ofNanos(cluster.simulator.getElapsedNs() - startNs)).isLessThan(Duration.ofMillis(200));
     }

@@ -118,7 +118,7 @@ final class JobDefinitions {
                 window.findLargestSizeMs() + window.slideMs());
     }
 
-    private int createOutputTopic(String name, TopicSchema schema) {
+    static void requireUnusedTopicName(Transaction transaction, long jobId, String name) {
         Topic existing = transaction.getMetadata().findTopic(name);
         if (existing != null) {
             Job writer = transaction.getMetadata().findJob(existing.jobId());
@@ -127,6 +127,10 @@ final class JobDefinitions {
                     : "job " + writer.spec().name() + " writes it";
             throw new AdminException(Kind.CONFLICT, "output topic " + name + " already exists; " + advice);
         }
+    }
+
+    private int createOutputTopic(String name, TopicSchema schema) {
+        requireUnusedTopicName(transaction, jobId, name);
         return TopicOperations.addTopic(
                 transaction, name, TopicKind.OUTPUT, spec.maxParallelism(), shards.outputShardIds(), jobId, schema);
     }

@@ -22,6 +22,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class JobOperations {
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
+                listOutputTopics(spec).forEach(name -> JobDefinitions.requireUnusedTopicName(transaction, jobId, name));
                 requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
             }
             throw e;
@@ -130,6 +132,15 @@ final class JobOperations {
         } catch (InvalidJobException e) {
             throw new AdminException(Kind.INVALID, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static List<String> listOutputTopics(JobSpec spec) {
+        List<String> names = new ArrayList<>(List.of(spec.exceptionsTopic()));
+        if (spec.deduplicate() != null && spec.deduplicate().outputTopic() != null) {
+            names.add(spec.deduplicate().outputTopic());
+        }
+        spec.windows().forEach(window -> names.add(window.outputTopic()));
+        return names;
     }
 
     private static Job requireUnendedJob(Metadata metadata, String name) {
