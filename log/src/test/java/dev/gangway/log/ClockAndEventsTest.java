@@ -81,9 +81,10 @@ class ClockAndEventsTest {
     @Test
     void recordsPauseOfContinuousProducerAtTheClockBeforeIt() {
         long appendMs = 0;
-        for (int index = 0; index < 20; index++) {
-            appendMs = cluster.produceBatch(1, index % 2, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
+        for (int index = 0; index < 50; index++) {
+            appendMs = cluster.produceBatch(1, index % 10 == 0 ? 1 : 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0))
                     .appendTimeMs();
+            cluster.runForMs(8);
         }
         cluster.runForMs(100);
 

@@ -2,6 +2,7 @@ package dev.gangway.log.fault;
 
 import static dev.gangway.protocol.log.ProducerGaps.LONG_GAP_MS;
 import static dev.gangway.protocol.log.ProducerGaps.PAUSE_MS;
+import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.RecordBatches;
@@ -25,6 +26,7 @@ public final class ProducerMonitor {
     /** The batches of a backlog reach the partitions unevenly, so a known producer has longer to cover them again. */
     private static final long KNOWN_PRODUCER_GRACE_MS = 5_000;
 
+    private static final long IDLE_GAP_MEMORY_MS = 1000 - 2 * REGULAR_GAP_MS;
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -59,6 +61,12 @@ public final class ProducerMonitor {
         long oldestAppendMs;
 
         long lastAppendMs;
+        /** The first append after the last pause. */
+        long resumeMs;
+        /** The ends of the first and the last idle gap of the latest series. */
+        long firstIdleGapMs;
+
+        long lastIdleGapMs;
         long coveringSinceMs = NEVER;
         long irregularAfterMs;
         long connectionId;
@@ -73,7 +81,13 @@ public final class ProducerMonitor {
         /** Returns whether the producer covers the shard. */
         boolean recordAppend(int partitionIndex, long timeMs) {
             if (timeMs - lastAppendMs > PAUSE_MS) {
+                resumeMs = timeMs;
                 pauseLimiter.recordOccurrence(timeMs);
+            }
+            long gapMs = timeMs - appendTimesMs[partitionIndex];
+            if (appendTimesMs[partitionIndex] >= resumeMs && gapMs > REGULAR_GAP_MS && gapMs <= LONG_GAP_MS) {
+                firstIdleGapMs = timeMs - lastIdleGapMs < IDLE_GAP_MEMORY_MS ? firstIdleGapMs : timeMs;
+                lastIdleGapMs = timeMs;
             }
             appendTimesMs[partitionIndex] = timeMs;
             lastAppendMs = timeMs;
@@ -85,6 +99,14 @@ public final class ProducerMonitor {
                 irregularAfterMs = timeMs + KNOWN_PRODUCER_GRACE_MS;
             }
             return covering;
+        }
+
+        /** A regular producer that begins to fall behind has long gaps too, until the age of its batches shows that. */
+        boolean isContinuous(long timeMs) {
+            return timeMs - lastIdleGapMs < IDLE_GAP_MEMORY_MS
+                    && lastIdleGapMs - firstIdleGapMs >= LONG_GAP_MS
+                    && timeMs - oldestAppendMs <= KNOWN_PRODUCER_GRACE_MS
+                    && pauseLimiter.isWithinLimit(timeMs);
         }
 
         private boolean checkAllPartitions(long timeMs) {
@@ -126,8 +148,7 @@ public final class ProducerMonitor {
         producer.connectionId = connectionId;
         irregularProducerSeen |= !covering && timeMs > producer.irregularAfterMs;
 
-        boolean continuous = timeMs - producer.oldestAppendMs <= KNOWN_PRODUCER_GRACE_MS
-                && producer.pauseLimiter.isWithinLimit(timeMs);
+        boolean continuous = producer.isContinuous(timeMs);
         if (continuous && !producer.continuous && eventLimiter.isWithinLimit(timeMs)) {
             eventLimiter.recordOccurrence(timeMs);
             producer.continuous = true;

@@ -5,7 +5,6 @@ import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
 
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
 
 /**
@@ -18,60 +17,40 @@ final class ProducerCadence {
 
     private static final long MAX_CREDIT_MS = 3000;
     private static final long GAP_PENALTY_MS = 1000;
-    private static final long IDLE_GAP_MEMORY_MS = 5000;
 
     private long creditMs;
-    private long lastIdleGapMs = Watermarks.MIN;
 
     /** A producer is slowest while it starts, so a new one is steady after about 250 ms. */
     ProducerCadence(boolean newProducer) {
         creditMs = newProducer ? STEADY_CREDIT_MS - LONG_GAP_MS - REGULAR_GAP_MS : 0;
     }
 
-    ProducerCadence(ByteReader input, long clockMs) {
+    ProducerCadence(ByteReader input) {
         creditMs = input.readVarint();
-        lastIdleGapMs = clockMs - input.readZigzag();
     }
 
-    void writeState(ByteWriter output, long clockMs) {
+    void writeState(ByteWriter output) {
         output.writeVarint(creditMs);
-        output.writeZigzag(clockMs - lastIdleGapMs);
     }
 
     boolean isSteady() {
         return creditMs >= STEADY_CREDIT_MS;
     }
 
-    /** Whether the producer has recently had nothing to send to this partition for longer than a regular gap. */
-    boolean hasIdleGaps(long clockMs) {
-        return clockMs - lastIdleGapMs <= IDLE_GAP_MEMORY_MS;
-    }
-
     /**
      * @param gapMs the time since the producer's previous batch in the partition
-     * @param newestTimeMs the time of the producer's newest record before the batch
      * @param waited whether the batch needs a hold to be on time
      * @param duringFault whether the log may have caused the gap
      */
-    void observeGap(BatchSummary batch, long gapMs, long newestTimeMs, boolean waited, boolean duringFault) {
+    void observeGap(BatchSummary batch, long gapMs, boolean waited, boolean duringFault) {
         long delayMs = batch.getDelayMs();
         long idleMs = gapMs - delayMs;
         long earnedMs = batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG) ? gapMs : 0;
-        boolean continuous = batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG);
-        boolean fresh = delayMs <= REGULAR_GAP_MS && !duringFault;
-        if (fresh && !continuous && batch.getAppendTimeMs() - lastIdleGapMs < STEADY_CREDIT_MS) {
-            // The idle gaps were tolerated only because of the flag.
-            creditMs = Math.max(0, creditMs - GAP_PENALTY_MS);
-            lastIdleGapMs = Watermarks.MIN;
-        } else if (gapMs <= (waited ? LONG_GAP_MS : REGULAR_GAP_MS)) {
+        if (gapMs <= (waited ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             creditMs = Math.min(MAX_CREDIT_MS, creditMs + earnedMs);
-        } else if (gapMs <= LONG_GAP_MS && earnedMs > 0 && continuous) {
-            // The log reports this producer's pauses, so its idle gaps cost only surplus credit.
-            creditMs = Math.max(creditMs - GAP_PENALTY_MS, Math.min(STEADY_CREDIT_MS, creditMs + earnedMs));
-            // A producer that falls behind has longer gaps too, but not between its event times.
-            if (fresh && batch.getAppendTimeMs() - delayMs - newestTimeMs > REGULAR_GAP_MS) {
-                lastIdleGapMs = batch.getAppendTimeMs();
-            }
+        } else if (gapMs <= LONG_GAP_MS && earnedMs > 0 && batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
+            // The log reports this producer's pauses. No surplus, so that the first idle gap without the flag counts.
+            creditMs = Math.min(STEADY_CREDIT_MS, creditMs + earnedMs);
         } else if (duringFault && isSteady()) {
             return;
         } else if (idleMs > LONG_GAP_MS) {

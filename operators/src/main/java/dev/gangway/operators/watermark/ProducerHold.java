@@ -57,7 +57,7 @@ final class ProducerHold {
     ProducerHold(JobSpec.Source source, ByteReader input, long clockMs) {
         this.source = source;
         producerId = input.readZigzag();
-        cadence = new ProducerCadence(input, clockMs);
+        cadence = new ProducerCadence(input);
         lastAppendMs = readTime(input, clockMs);
         newestTimeMs = readTime(input, clockMs);
         lastProgressMs = readTime(input, clockMs);
@@ -70,7 +70,7 @@ final class ProducerHold {
 
     void writeState(ByteWriter output, long clockMs) {
         output.writeZigzag(producerId);
-        cadence.writeState(output, clockMs);
+        cadence.writeState(output);
         for (long timeMs :
                 new long[] {lastAppendMs, newestTimeMs, lastProgressMs, pauseStartMs, closeTimeMs, catchUpTimeMs}) {
             output.writeZigzag(timeMs == NONE ? -1 : clockMs - timeMs);
@@ -172,8 +172,7 @@ final class ProducerHold {
      */
     void observeBatch(BatchSummary batch, boolean backlog, boolean duringFault) {
         long appendTimeMs = batch.getAppendTimeMs();
-        cadence.observeGap(
-                batch, appendTimeMs - lastAppendMs, newestTimeMs, needsHold(source, batch.getDelayMs()), duringFault);
+        cadence.observeGap(batch, appendTimeMs - lastAppendMs, needsHold(source, batch.getDelayMs()), duringFault);
         lastAppendMs = appendTimeMs;
         closeTimeMs = NONE;
         // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
@@ -191,10 +190,8 @@ final class ProducerHold {
         }
         newestTimeMs = batch.getNewestTimeMs();
         lastProgressMs = appendTimeMs;
-        boolean estimable = batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)
-                && cadence.hasIdleGaps(appendTimeMs)
-                && lagMs <= REGULAR_GAP_MS
-                && !duringFault;
+        boolean estimable =
+                batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG) && lagMs <= REGULAR_GAP_MS && !duringFault;
         estimatedLagMs = estimable ? Math.max(PAUSE_MS, batch.getDelayMs()) : -1;
         pauseStartMs = NONE;
     }

@@ -37,7 +37,7 @@ public final class RecordBatches {
     public static final int FAULT_REPORTS_FLAG = 0x0800;
 
     /**
-     * The batch's producer writes to all partitions of the shard, and pauses there for over {@link
+     * The batch's producer writes to all partitions of the shard, with gaps of 50 to 200 ms in single ones, and pauses in the shard for over {@link
      * ProducerGaps#PAUSE_MS} at most about once a second. Its next pause is stored as a {@code PRODUCER_PAUSED} event.
      */
     public static final int CONTINUOUS_PRODUCER_FLAG = 0x0400;
