@@ -15,6 +15,8 @@ class ChaosTest {
                 "--jvm-option=" + Command.JVM_OPTION,
                 "--base-port=" + TestCluster.findBasePort());
 
-        assertThat(result.requireExitCode(0).stdout()).contains("whole cluster", "verdict: EXACT", "deleted its files");
+        assertThat(result.requireExitCode(0).stdout())
+                .contains("whole cluster", "deleted its files")
+                .containsPattern(Command.PASSING_VERDICT_PATTERN);
     }
 }

@@ -20,7 +20,8 @@ class QuickStartTest {
         Command.Result result = Command.runGangway("demo", "--base-port=" + TestCluster.findBasePort());
 
         assertThat(result.requireExitCode(0).stdout())
-                .contains("Killed worker-", "verdict: EXACT", "deleted its files");
+                .contains("Killed worker-", "deleted its files")
+                .containsPattern(Command.PASSING_VERDICT_PATTERN);
     }
 
     /** Only the directory and the ports differ from the page. */
@@ -38,7 +39,7 @@ class QuickStartTest {
                             .requireExitCode(0)
                             .stdout())
                     .containsPattern("\"card_id\":7,.*\"count_60s\":1}\n.*\"card_id\":7,.*\"count_60s\":2}")
-                    .contains("verdict: EXACT");
+                    .containsPattern(Command.PASSING_VERDICT_PATTERN);
         } finally {
             Command.runGangway("cluster stop", "--dir=" + directory + "/cluster");
         }

@@ -3,6 +3,7 @@ package dev.gangway.systemtests;
 import static dev.gangway.systemtests.support.TestJob.INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ class TlsTest {
         job.waitForCommit();
 
         assertThat(cluster.runSuccessfully("verify --mode=recount", job.writeFile(), "--load-report=" + loadReport))
-                .contains("confirmed in the log: 3,000 of 3,000", "verdict: EXACT");
+                .contains("confirmed in the log: 3,000 of 3,000")
+                .containsPattern(Command.PASSING_VERDICT_PATTERN);
     }
 }

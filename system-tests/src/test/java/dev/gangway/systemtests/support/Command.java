@@ -15,6 +15,9 @@ import org.awaitility.Awaitility;
 /** A child process whose output goes to temporary files. Closing it kills its process tree. */
 public final class Command implements AutoCloseable {
     public static final Path HOME_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
+
+    /** A busy host can make the load itself send records late. */
+    public static final String PASSING_VERDICT_PATTERN = "verdict: (EXACT|LATE_EXPLAINED)";
     /** On few cores, the optimizing compilers of short-lived JVMs cost more than they gain. */
     public static final String JVM_OPTION = "-XX:TieredStopAtLevel=1";
 

@@ -1,6 +1,7 @@
 package dev.gangway.verifier.verify;
 
 import dev.gangway.verifier.latency.LatencyReport;
+import dev.gangway.verifier.lateness.LateCause;
 import dev.gangway.verifier.recount.RecountResult;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +37,20 @@ record VerifyReport(
             @Nullable LatenessReport lateness,
             long acknowledgedCount,
             @Nullable LatencyReport latency) {
-        Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount);
+        Verdict verdict = recount == null || lateness == null ? Verdict.NOT_CHECKED : decideVerdict(recount, lateness);
         return new VerifyReport(verdict, recount, lateness, acknowledgedCount, latency);
     }
 
-    private static Verdict decideVerdict(RecountResult recount) {
+    private static Verdict decideVerdict(RecountResult recount, LatenessReport lateness) {
         if (!recount.isExact()) {
             return Verdict.MISMATCH;
         }
-        return Verdict.EXACT;
+        if (lateness.countRecords(LateCause.UNEXPLAINED) > 0) {
+            return Verdict.LATE_UNEXPLAINED;
+        }
+        return lateness.counts().values().stream().allMatch(count -> count == 0)
+                ? Verdict.EXACT
+                : Verdict.LATE_EXPLAINED;
     }
 
     String formatText() {

@@ -52,7 +52,8 @@ class VerificationTest {
         LatenessReport lateness = LatenessReport.attributeRecords(
                 reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of());
         assertThat(VerifyReport.createReport(result, lateness, 0, null).formatText())
-                .contains("rows differ from the plain recount", "is in no send record");
+                .doesNotContain("EXACT")
+                .endsWith("LATE_UNEXPLAINED");
     }
 
     @Test
