@@ -7,20 +7,25 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.LatenessCheck;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.check.StatusMonitor;
 import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.client.EventSource;
+import dev.gangway.simulation.client.FleetProducer;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.ProducerSettings;
+import dev.gangway.simulation.client.SimulatedProducer;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.fault.FaultSchedule;
 import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.Choices;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
+import dev.gangway.verifier.lateness.LateCause;
+import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +60,15 @@ final class ClusterSimulation {
     /** A key group that is slower than its input never catches up, so this fault ends too, some time after the rest. */
     private static final Duration SLOW_KEY_GROUP_PERIOD = Duration.ofSeconds(5);
 
+    private static final List<FleetProducer.Lifecycle> FLEET = List.of(
+            FleetProducer.Lifecycle.CONTINUOUS,
+            FleetProducer.Lifecycle.CONTINUOUS,
+            FleetProducer.Lifecycle.CONTINUOUS,
+            FleetProducer.Lifecycle.IDLE,
+            FleetProducer.Lifecycle.RESTARTING);
+    /** Of this many consecutive seeds, one has a fleet beside the steady producers, and one has it instead of them. */
+    private static final int FLEET_SEED_PERIOD = 4;
+
     private static final long LAST_ROW_DELAY_MS = JobShapes.MAX_CLOCK_SKEW_MS + JobShapes.MAX_WINDOW_MS;
 
     private final Simulator simulator;
@@ -65,11 +79,18 @@ final class ClusterSimulation {
     private final VisibilityCheck visibility;
     private final StatusMonitor monitor;
     private final List<ModelProducer> producers = new ArrayList<>();
+    private final List<SimulatedProducer> allProducers = new ArrayList<>();
     private StatusMonitor.@Nullable Status status;
 
     /** What a run did. Equal seeds give equal summaries. */
     record Summary(
-            long simulatedMs, long eventCount, long faultCount, long restartCount, long recordCount, long recordHash) {}
+            long simulatedMs,
+            long eventCount,
+            long faultCount,
+            long restartCount,
+            long recordCount,
+            long recordHash,
+            List<LateCause> lateCauses) {}
 
     ClusterSimulation(Simulator simulator) {
         this.simulator = simulator;
@@ -94,10 +115,12 @@ final class ClusterSimulation {
         ModelConsumers consumers = new ModelConsumers(cluster, history);
         startWorkload();
         preparation.accept(cluster);
+        long faultStartMs = simulator.getCurrentTimeMs();
         int faultCount = injectFaults();
         awaitRecovery();
+        List<Outage> outages = List.of(new Outage(Outage.Kind.REFUSAL, faultStartMs, simulator.getCurrentTimeMs()));
 
-        producers.forEach(ModelProducer::endSchedule);
+        allProducers.forEach(SimulatedProducer::endSchedule);
         waitUntil("every batch is acknowledged", this::areProducersClosed, RECOVERY_TIMEOUT);
         awaitWatermark(simulator.getCurrentTimeMs() + LAST_ROW_DELAY_MS);
         consumers.finishReading();
@@ -108,7 +131,11 @@ final class ClusterSimulation {
                     .filter(job -> job.name().equals(spec.name()))
                     .forEach(job -> new OutputCheck(spec, history).checkOutput(job, visibility));
         }
-        return summarizeRun(faultCount);
+        List<LateCause> lateCauses = scenario.jobs().stream()
+                .filter(job -> job.source().topic().equals(Scenario.LIVE_TOPIC))
+                .flatMap(job -> LatenessCheck.checkLateRecords(job, history, outages).stream())
+                .toList();
+        return summarizeRun(faultCount, lateCauses);
     }
 
     private void startWorkload() {
@@ -128,11 +155,16 @@ final class ClusterSimulation {
 
         EventSource events = new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies())
                 .enableEvenKeys();
-        for (int index = 0; index < scenario.steadyProducerCount(); index++) {
+        int fleetPhase = Math.floorMod(simulator.getSeed(), FLEET_SEED_PERIOD);
+        for (int index = 0; fleetPhase >= FLEET_SEED_PERIOD - 2 && index < FLEET.size(); index++) {
+            allProducers.add(new FleetProducer(cluster, history, events, Scenario.LIVE_TOPIC, index, FLEET.get(index)));
+        }
+        int steadyProducerCount = fleetPhase == FLEET_SEED_PERIOD - 1 ? 0 : scenario.steadyProducerCount();
+        for (int index = 0; index < steadyProducerCount; index++) {
             startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
         }
         startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.IRREGULAR, events);
-        if (scenario.steadyProducerCount() == 1) {
+        if (steadyProducerCount == 1) {
             startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.SPARSE, events);
         }
         if (scenario.hasBackfill()) {
@@ -152,11 +184,12 @@ final class ClusterSimulation {
         var settings = new ProducerSettings(producers.size() + 1L, topic, traffic, scenario.requestTimeoutMs());
         ModelProducer producer = new ModelProducer(cluster, history, settings, events);
         producers.add(producer);
+        allProducers.add(producer);
         return producer;
     }
 
     private boolean areProducersClosed() {
-        return producers.stream().allMatch(ModelProducer::isClosed);
+        return allProducers.stream().allMatch(SimulatedProducer::isClosed);
     }
 
     private int injectFaults() {
@@ -254,7 +287,7 @@ final class ClusterSimulation {
         LOG.info("Reached: {}", description);
     }
 
-    private Summary summarizeRun(int faultCount) {
+    private Summary summarizeRun(int faultCount, List<LateCause> lateCauses) {
         List<LogRecord> records = history.getTopics().stream()
                 .flatMap(topic -> history.listRecords(topic).stream())
                 .toList();
@@ -268,6 +301,7 @@ final class ClusterSimulation {
                 faultCount,
                 status.jobs().stream().mapToLong(JobStatus::restartCount).sum(),
                 records.size(),
-                recordHash);
+                recordHash,
+                lateCauses);
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.simulation;
 
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.verifier.lateness.LateCause;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ public final class SeedRunner {
 
     private synchronized void printTotals() {
         System.out.printf(
-                "passed=%d failed=%d simulatedSeconds=%d faults=%d restarts=%d records=%d%n",
+                "passed=%d failed=%d simulatedSeconds=%d faults=%d restarts=%d records=%d lateRecords=%s%n",
                 summaries.size(),
                 failureCount,
                 summaries.stream()
@@ -95,6 +96,9 @@ public final class SeedRunner {
                         .sum(),
                 summaries.stream()
                         .mapToLong(ClusterSimulation.Summary::recordCount)
-                        .sum());
+                        .sum(),
+                LateCause.countCauses(summaries.stream()
+                        .flatMap(summary -> summary.lateCauses().stream())
+                        .toList()));
     }
 }

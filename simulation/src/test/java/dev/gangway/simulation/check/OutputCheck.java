@@ -78,7 +78,7 @@ public final class OutputCheck {
                                     job.source().topic(),
                                     exception.path("partition").asInt(),
                                     exception.path("offset").asLong()),
-                    "an active producer's record is not on time: %s",
+                    "a record that was sent on time is late: %s",
                     exception);
         }
     }

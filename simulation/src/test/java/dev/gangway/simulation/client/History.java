@@ -2,7 +2,10 @@ package dev.gangway.simulation.client;
 
 import static dev.gangway.simulation.Invariants.require;
 
+import dev.gangway.verifier.lateness.Send;
+import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.LogRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +18,9 @@ import java.util.TreeMap;
 public final class History {
     private final Map<String, Map<Integer, NavigableMap<Long, LogRecord>>> recordsByTopic = new TreeMap<>();
     private final Set<Location> punctualLocations = new HashSet<>();
+
+    private final List<Send> fleetSends = new ArrayList<>();
+    private int fleetProducerCount;
 
     private record Location(String topic, int partition, long offset) {}
 
@@ -39,9 +45,22 @@ public final class History {
         punctualLocations.add(new Location(record.topic(), record.partition(), record.offset()));
     }
 
-    /** Whether an active producer created the record on time. */
+    /** Whether a producer that is never idle created the record on time. */
     public boolean isPunctual(String topic, int partition, long offset) {
         return punctualLocations.contains(new Location(topic, partition, offset));
+    }
+
+    void addFleetProducer() {
+        fleetProducerCount++;
+    }
+
+    void addFleetSend(Send send) {
+        fleetSends.add(send);
+    }
+
+    /** Every acknowledged record of the fleet producers, which write to the live topic. */
+    public SendRecord getFleetSends() {
+        return new SendRecord(fleetProducerCount, fleetSends);
     }
 
     /** By offset. */

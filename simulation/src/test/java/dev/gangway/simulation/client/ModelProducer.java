@@ -1,9 +1,6 @@
 package dev.gangway.simulation.client;
 
-import dev.gangway.log.service.PartitionService;
-import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
-import dev.gangway.simulation.cluster.Endpoint;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.Choices;
 import java.time.Duration;
@@ -16,7 +13,7 @@ import java.util.stream.IntStream;
  * An open-loop producer. An event's time is its scheduled send time. When one partition's queue is full the producer
  * blocks for all partitions, as a stock producer with a full buffer does, and afterwards it sends its backlog.
  */
-public final class ModelProducer {
+public final class ModelProducer implements SimulatedProducer {
     /** A steady producer is active one second after its first batch. */
     public static final Duration WARM_UP = Duration.ofMillis(1_100);
 
@@ -77,11 +74,12 @@ public final class ModelProducer {
         }
     }
 
-    /** The producer sends the events that are scheduled until now, and closes when all are acknowledged. */
+    @Override
     public void endSchedule() {
         endTimeMs = Math.min(endTimeMs, simulator.getCurrentTimeMs());
     }
 
+    @Override
     public boolean isClosed() {
         return closed;
     }
@@ -95,7 +93,8 @@ public final class ModelProducer {
 
     private void runTick() {
         if (scheduleTimeMs >= endTimeMs && countQueuedBatches() == 0) {
-            closeConnections();
+            closed = true;
+            SimulatedProducer.closeConnections(cluster, settings.producerId());
             return;
         }
         boolean sparse = settings.traffic() == ProducerSettings.Traffic.SPARSE;
@@ -117,11 +116,11 @@ public final class ModelProducer {
         scheduleTimeMs = throughMs;
     }
 
-    /** Even partitions get a batch at every tick. The records may be late, since the producer is not regular. */
+    /** Even partitions get a batch at every tick. Only its own pause may make a record late. */
     private void addSparseBatches(long throughMs) {
         boolean allPartitions = throughMs / SPARSE_BATCH_INTERVAL_MS % SKIPPED_INTERVAL_COUNT == 0;
         for (int partition = 0; partition < writers.size(); partition += allPartitions ? 1 : 2) {
-            writers.get(partition).addBatch(List.of(events.generateOnTimeValue(throughMs, false)));
+            writers.get(partition).addBatch(List.of(events.generateOnTimeValue(throughMs, pauseEndMs == 0)));
         }
     }
 
@@ -148,13 +147,5 @@ public final class ModelProducer {
 
     private long chooseGapMs() {
         return random.nextLong(1, 2 * BATCH_INTERVAL_MS);
-    }
-
-    private void closeConnections() {
-        closed = true;
-        for (SimulatedHost host : cluster.getLogNodes()) {
-            Endpoint<PartitionService> endpoint = cluster.getLogEndpoint(host.getName());
-            endpoint.loop().executeTask(() -> endpoint.service().closeProducerConnection(settings.producerId(), true));
-        }
     }
 }

@@ -13,14 +13,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 
 /** An idempotent producer's queue for one partition. Like a stock producer, it retries until it is acknowledged. */
 final class PartitionWriter {
-    private static final int MAX_IN_FLIGHT = 5;
+    static final int MAX_IN_FLIGHT = 5;
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
+    private static final long MAX_STOCK_BACKOFF_MS = 1_000;
+    private static final double STOCK_BACKOFF_JITTER = 0.2;
     /** The log's clock is a median of readings that were taken over the network. */
     private static final long CLOCK_TOLERANCE_MS = 30;
 
@@ -37,9 +40,14 @@ final class PartitionWriter {
     /** Responses to requests from before the last retry are ignored, as on a closed connection. */
     private int retryCount;
 
+    private int consecutiveFailureCount;
     private boolean backingOff;
 
-    private record Batch(int sequence, long createdMs, List<EventSource.Value> values) {}
+    private record Batch(
+            int sequence,
+            long createdMs,
+            List<EventSource.Value> values,
+            Consumer<PartitionService.ProduceResult> callback) {}
 
     PartitionWriter(SimulatedCluster cluster, History history, ProducerSettings settings, int partition) {
         this.cluster = cluster;
@@ -52,7 +60,12 @@ final class PartitionWriter {
     }
 
     void addBatch(List<EventSource.Value> values) {
-        unacknowledgedBatches.add(new Batch(nextSequence, simulator.getCurrentTimeMs(), values));
+        addBatch(values, result -> {});
+    }
+
+    /** {@code callback} receives the acknowledgement. */
+    void addBatch(List<EventSource.Value> values, Consumer<PartitionService.ProduceResult> callback) {
+        unacknowledgedBatches.add(new Batch(nextSequence, simulator.getCurrentTimeMs(), values, callback));
         nextSequence += values.size();
         sendBatches();
     }
@@ -108,17 +121,29 @@ final class PartitionWriter {
             recordAcknowledgement(batch, response.orElseThrow());
             unacknowledgedBatches.remove(0);
             sentCount--;
+            consecutiveFailureCount = 0;
             sendBatches();
+            batch.callback().accept(response.orElseThrow());
             return;
         }
         retryCount++;
         sentCount = 0;
         backingOff = true;
-        simulator.scheduleAction(RETRY_BACKOFF, () -> {
+        simulator.scheduleAction(computeBackoff(consecutiveFailureCount++), () -> {
             backingOff = false;
             leaderId = cluster.getShard(topic, partition).leader();
             sendBatches();
         });
+    }
+
+    /** A stock producer doubles its backoff with each failure. */
+    private Duration computeBackoff(int failureCount) {
+        if (settings.traffic() != ProducerSettings.Traffic.FLEET) {
+            return RETRY_BACKOFF;
+        }
+        double jitter = simulator.getRandom().nextDouble(1 - STOCK_BACKOFF_JITTER, 1 + STOCK_BACKOFF_JITTER);
+        return Duration.ofMillis(
+                (long) Math.min(RETRY_BACKOFF.toMillis() * Math.pow(2, failureCount) * jitter, MAX_STOCK_BACKOFF_MS));
     }
 
     private void recordAcknowledgement(Batch batch, PartitionService.ProduceResult result) {

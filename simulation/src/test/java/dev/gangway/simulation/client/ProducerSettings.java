@@ -14,6 +14,8 @@ public record ProducerSettings(long producerId, String topic, Traffic traffic, l
         SPARSE,
         /** Occasional bad records for single partitions. */
         IRREGULAR,
+        /** Few records for any partition, with the stock retry backoff; see {@link FleetProducer}. */
+        FLEET,
         /** Records from the past, as fast as the log accepts them. */
         HISTORICAL
     }
