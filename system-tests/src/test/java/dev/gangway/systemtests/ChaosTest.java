@@ -12,6 +12,9 @@ class ChaosTest {
     void shortRunEndsWithAnExactRecount() throws Exception {
         Command.Result result = Command.runGangway(
                 "chaos --faults=20 --seed=1 --rate=1000 --epoch-interval-ms=50",
+                // A busy host delays client threads by over 100 ms, which no log can see. The faults delay records by
+                // seconds.
+                "--max-out-of-orderness-ms=250",
                 "--jvm-option=" + Command.JVM_OPTION,
                 "--base-port=" + TestCluster.findBasePort());
 

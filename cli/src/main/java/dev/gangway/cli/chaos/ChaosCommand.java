@@ -55,6 +55,12 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--epoch-interval-ms", paramLabel = "MS", description = "Epoch length (default: automatic).")
     private @Nullable Integer epochIntervalMs;
 
+    @Option(
+            names = "--max-out-of-orderness-ms",
+            paramLabel = "MS",
+            description = "Raise the job's limit on a busy host (default: 50).")
+    private @Nullable Long maxOutOfOrdernessMs;
+
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "A JVM option for every process; repeatable.")
     private @Nullable List<String> jvmOptions;
 
@@ -66,7 +72,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 basePort == null ? ClusterLayout.findFreePorts(this::createSettings) : createSettings(basePort);
         settings.requireValidRanges();
         try (VerifiedRun run = new VerifiedRun(settings, spec.commandLine().getOut())) {
-            run.startJob(PARTITION_COUNT, "live");
+            run.startJob(PARTITION_COUNT, "live", maxOutOfOrdernessMs);
             run.setKeepsFiles(true);
             run.printStep("Producing %,d events per second with --seed=%d", rate, seed);
             run.startLoad(rate, PRODUCER_COUNT, MAX_LOAD_DURATION, seed);

@@ -15,7 +15,7 @@ record Demo(VerifiedRun run) {
 
     /** Returns the verifier's exit code. */
     int runDemo(long rate, int producerCount, Duration duration) throws IOException, JobFileException {
-        run.startJob(PARTITION_COUNT, "deferred");
+        run.startJob(PARTITION_COUNT, "deferred", null);
         run.printStep("Producing %,d card authorizations per second for %d s", rate, duration.toSeconds());
         run.startLoad(rate, producerCount, duration, System.currentTimeMillis());
         printProgress(duration.multipliedBy(2).dividedBy(3));

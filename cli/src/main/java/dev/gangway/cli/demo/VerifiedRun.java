@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary cluster that runs the example job under {@code load}, while {@code verify} checks it. Closing it stops
@@ -82,7 +83,8 @@ public final class VerifiedRun implements AutoCloseable {
     }
 
     /** Starts the cluster, the job and the verifier, whose {@code --mode} is {@code verifierMode}. */
-    public void startJob(int partitionCount, String verifierMode) throws IOException, JobFileException {
+    public void startJob(int partitionCount, String verifierMode, @Nullable Long maxOutOfOrdernessMs)
+            throws IOException, JobFileException {
         ClusterSettings settings = cluster.getLayout().settings();
         printStep(
                 "Starting a cluster (workers: %d, log nodes: %d, coordinators: %d)",
@@ -93,6 +95,13 @@ public final class VerifiedRun implements AutoCloseable {
         client.createTopic(new AdminRequest.CreateTopic(
                 createRequestId(), ExampleJob.INPUT_TOPIC, partitionCount, null, null, null));
         Path jobFile = ExampleJob.writeJobFile(directory, PARALLELISM);
+        if (maxOutOfOrdernessMs != null) {
+            Files.writeString(
+                    jobFile,
+                    Files.readString(jobFile)
+                            .replaceFirst(
+                                    "max_out_of_orderness:.*", "max_out_of_orderness: " + maxOutOfOrdernessMs + "ms"));
+        }
         JobStatus job =
                 client.submitJob(new AdminRequest.SubmitJob(createRequestId(), JobFileParser.parseJobFile(jobFile)));
         printStep(
