@@ -10,6 +10,9 @@ final class DeferredRange {
     /** The reader's state immediately before the first batch, after the log events that precede it. */
     final SourceCheckpoint start;
 
+    /** Of the records that are still deferred. */
+    final TimeSample times = new TimeSample();
+
     long endOffset;
 
     /** The size of the batches in the log. */
@@ -26,12 +29,16 @@ final class DeferredRange {
         this.start = start;
     }
 
-    /** Appends the batch that {@code filter} has just summarized. */
-    void addBatch(RecordFilter filter, long batchEndOffset, int batchBytes) {
+    void addRecord(long effectiveTime, int recordBytes) {
+        minTime = Math.min(minTime, effectiveTime);
+        times.addTime(effectiveTime);
+        byteCount += recordBytes;
+        recordCount++;
+    }
+
+    /** Follows the {@link #addRecord} calls of a batch. */
+    void addBatch(long batchEndOffset, int batchBytes) {
         endOffset = batchEndOffset;
         storedBytes += batchBytes;
-        minTime = Math.min(minTime, filter.minDeferredTime);
-        byteCount += filter.deferredBytes;
-        recordCount += filter.deferredCount;
     }
 }

@@ -26,28 +26,30 @@ final class DeferredRanges {
         this.minRangeBytes = minRangeBytes;
     }
 
-    /** The range for the batch at which {@code state} stands. Pass it to {@link #addBatch} after that batch. */
-    DeferredRange openRange(PartitionState state) {
+    /** The range for the records of the batch at which {@code state} stands. {@link #finishBatch} must follow. */
+    DeferredRange startBatch(PartitionState state) {
         if (openRange == null
                 || openRange.endOffset != state.nextOffset
                 || openRange.byteCount >= Math.max(minRangeBytes, byteCount / RANGE_SIZE_DIVISOR)) {
             openRange = new DeferredRange(state.createCheckpoint());
         }
+        byteCount -= openRange.byteCount;
+        recordCount -= openRange.recordCount;
         return openRange;
     }
 
-    /** A batch without a deferred record is left out, which ends {@code range}. */
-    void addBatch(DeferredRange range, RecordFilter filter, long endOffset, int batchBytes) {
-        if (filter.deferredCount == 0) {
+    /** A range begins with the first batch that has a deferred record. */
+    void finishBatch(DeferredRange range, long endOffset, int batchBytes) {
+        if (range.recordCount == 0) {
             return;
         }
-        if (range.recordCount == 0) {
+        if (range.storedBytes == 0) {
             rangesByOffset.put(range.start.offset(), range);
         }
-        range.addBatch(filter, endOffset, batchBytes);
-        byteCount += filter.deferredBytes;
-        recordCount += filter.deferredCount;
-        minTime = Math.min(minTime, filter.minDeferredTime);
+        range.addBatch(endOffset, batchBytes);
+        byteCount += range.byteCount;
+        recordCount += range.recordCount;
+        minTime = Math.min(minTime, range.minTime);
     }
 
     /** The first consecutive ranges with a record below {@code dueTime}. No batch is added to them afterwards. */

@@ -41,12 +41,12 @@ public final class PartitionReader extends PartitionCursor {
     @Override
     int readBatch(ByteBuf batches, int index) {
         RecordFilter filter = source.filter;
-        DeferredRange range = source.isOverBudget() ? deferred.openRange(state) : null;
-        filter.startBatch(state.committedWatermark, range == null ? Long.MAX_VALUE : Long.MIN_VALUE, true);
+        DeferredRange range = source.isOverBudget() ? deferred.startBatch(state) : null;
+        filter.startScan(state.committedWatermark, range);
         int decodedBytes = source.batchReader.readBatch(batches, index, state);
         int batchBytes = RecordBatches.getSize(batches, index);
         if (range != null) {
-            deferred.addBatch(range, filter, state.nextOffset, batchBytes);
+            deferred.finishBatch(range, state.nextOffset, batchBytes);
         }
         maxEffectiveTime = Math.max(maxEffectiveTime, filter.maxTime);
         compressionRatio = (double) decodedBytes / batchBytes;

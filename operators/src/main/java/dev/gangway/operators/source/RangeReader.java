@@ -5,16 +5,23 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Reads consecutive deferred ranges again, and pushes their deferred records with an effective time below a limit. */
+/**
+ * Reads consecutive deferred ranges again, and pushes their deferred records with an effective time below a limit.
+ *
+ * <p>It also pushes a range's <b>outliers</b>: the few records, such as retried copies, that are much older than the rest.
+ * Otherwise each of them would make the range due once more.
+ */
 public final class RangeReader extends PartitionCursor {
-    private final BatchReader batchReader;
-    private final RecordFilter filter;
+    private final SourceOperator source;
     private final DeferredRanges deferred;
     private final ArrayDeque<DeferredRange> ranges;
     private final long endTime;
 
     /** What stays deferred of the first range, up to the next offset. */
     private DeferredRange remainder;
+
+    /** The limit for the first range: {@code endTime}, or the end of its outliers. */
+    private long rangeEndTime;
 
     private long remainingBytes;
 
@@ -26,8 +33,7 @@ public final class RangeReader extends PartitionCursor {
             List<DeferredRange> ranges,
             long endTime) {
         super(state);
-        batchReader = source.batchReader;
-        filter = source.filter;
+        this.source = source;
         this.deferred = deferred;
         this.ranges = new ArrayDeque<>(ranges);
         this.endTime = endTime;
@@ -38,10 +44,13 @@ public final class RangeReader extends PartitionCursor {
     @Override
     int readBatch(ByteBuf batches, int index) {
         DeferredRange range = ranges.element();
-        filter.startBatch(range.minTime, endTime, false);
-        int decodedBytes = batchReader.readBatch(batches, index, state);
+        if (remainder.storedBytes == 0) {
+            rangeEndTime = source.hasOutlierBudget() ? Math.max(endTime, range.times.findOutlierLimit()) : endTime;
+        }
+        source.filter.startReread(range.minTime, endTime, rangeEndTime, remainder);
+        int decodedBytes = source.batchReader.readBatch(batches, index, state);
         int batchBytes = RecordBatches.getSize(batches, index);
-        remainder.addBatch(filter, state.nextOffset, batchBytes);
+        remainder.addBatch(state.nextOffset, batchBytes);
         remainingBytes -= batchBytes;
         if (state.nextOffset >= range.endOffset) {
             deferred.replaceRange(ranges.remove(), remainder);

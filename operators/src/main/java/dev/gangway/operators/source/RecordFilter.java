@@ -1,55 +1,66 @@
 package dev.gangway.operators.source;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * Splits the records of one batch by effective time, and summarizes the parts. A record below {@code startTime} was
- * committed or pushed earlier, one below {@code endTime} is pushed now, and any other is deferred. Reusable.
+ * Splits the records of one batch by effective time. A record below {@code startTime} was committed or pushed earlier,
+ * one below {@code endTime} is pushed now, and any other is deferred. Reusable.
  */
 final class RecordFilter {
     /** What a held record needs besides its value: times, keys and its position. */
     private static final int RECORD_OVERHEAD_BYTES = 16;
 
-    private final InputHistogram histogram;
+    private final InputHistogram scanned;
+    private final InputHistogram outliers;
     private long startTime;
     private long endTime;
+    private long outlierStartTime;
     private boolean scanning;
+
+    /** Null if nothing is deferred. */
+    private @Nullable DeferredRange range;
 
     /** Of the pushed and the deferred records. */
     long maxTime;
 
-    long minDeferredTime;
-    long deferredBytes;
-    long deferredCount;
-
-    RecordFilter(InputHistogram histogram) {
-        this.histogram = histogram;
+    RecordFilter(InputHistogram scanned, InputHistogram outliers) {
+        this.scanned = scanned;
+        this.outliers = outliers;
     }
 
-    /** {@code scanning} is true for the first read of the batch, which adds its records to the histogram. */
-    void startBatch(long startTime, long endTime, boolean scanning) {
+    /** Begins the first read of a batch, which defers all of its records to {@code range}, or none if that is null. */
+    void startScan(long committedWatermark, @Nullable DeferredRange range) {
+        startReread(committedWatermark, Long.MAX_VALUE, range == null ? Long.MAX_VALUE : Long.MIN_VALUE, range);
+        scanning = true;
+    }
+
+    /** Begins a further read. The pushed records from {@code outlierStartTime} on count as outliers. */
+    void startReread(long startTime, long outlierStartTime, long endTime, @Nullable DeferredRange range) {
         this.startTime = startTime;
+        this.outlierStartTime = outlierStartTime;
         this.endTime = endTime;
-        this.scanning = scanning;
+        this.range = range;
+        scanning = false;
         maxTime = Long.MIN_VALUE;
-        minDeferredTime = Long.MAX_VALUE;
-        deferredBytes = 0;
-        deferredCount = 0;
     }
 
     /** Accounts for a record, and returns whether it is pushed now. */
-    boolean admitRecord(long effectiveTime, int byteCount) {
+    boolean admitRecord(long effectiveTime, int valueBytes) {
         if (effectiveTime < startTime) {
             return false;
         }
+        int byteCount = RECORD_OVERHEAD_BYTES + valueBytes;
         maxTime = Math.max(maxTime, effectiveTime);
         if (scanning) {
-            histogram.addRecord(effectiveTime, RECORD_OVERHEAD_BYTES + byteCount);
+            scanned.addRecord(effectiveTime, byteCount);
         }
-        if (effectiveTime < endTime) {
-            return true;
+        if (range != null && effectiveTime >= endTime) {
+            range.addRecord(effectiveTime, byteCount);
+            return false;
         }
-        minDeferredTime = Math.min(minDeferredTime, effectiveTime);
-        deferredBytes += RECORD_OVERHEAD_BYTES + byteCount;
-        deferredCount++;
-        return false;
+        if (effectiveTime >= outlierStartTime) {
+            outliers.addRecord(effectiveTime, byteCount);
+        }
+        return true;
     }
 }

@@ -21,6 +21,10 @@ public final class SourceOperator {
     private final JobSpec.Source source;
     private final long budgetBytes;
     private final InputHistogram histogram;
+
+    /** The records that range readers have pushed ahead of their limit. */
+    private final InputHistogram outliers;
+
     private final RecordClassifier classifier;
 
     /** A source that defers no record. */
@@ -30,13 +34,15 @@ public final class SourceOperator {
 
     /**
      * @param budgetBytes bounds the pushed input at or above the job's watermark: scans push about this much, and so do
-     *     range readers. Only one batch, or the records of one step of the histogram, can exceed it
+     *     range readers, and half as much again in outliers. Only one batch, or the records of one step of the histogram, can exceed it
      */
     public SourceOperator(JobSpec job, EventSink sink, long budgetBytes) {
         this.budgetBytes = budgetBytes;
         source = job.source();
-        histogram = new InputHistogram(Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256)));
-        filter = new RecordFilter(histogram);
+        long sampleBytes = Math.max(1, Math.min(MAX_SAMPLE_BYTES, budgetBytes / 256));
+        histogram = new InputHistogram(sampleBytes);
+        outliers = new InputHistogram(sampleBytes);
+        filter = new RecordFilter(histogram, outliers);
         classifier = new RecordClassifier(job, filter, sink);
         batchReader = new BatchReader(classifier);
     }
@@ -66,6 +72,11 @@ public final class SourceOperator {
 
     boolean isOverBudget() {
         return histogram.getTotalBytes() >= budgetBytes;
+    }
+
+    boolean hasOutlierBudget() {
+        outliers.advanceJobWatermark(histogram.getJobWatermark());
+        return outliers.getTotalBytes() < budgetBytes / 2;
     }
 
     /** The effective time up to which the scanned input fits the budget. */
