@@ -148,6 +148,8 @@ class BacklogTest {
     @Test
     void lateCountOmitsDroppedCopies() {
         submitJob(JobSpec.Mode.LIVE, 50);
+        // The watermark of a topic that has never had a record trails the clock by producer_timeout.
+        appendBatch(1, Compression.NONE, List.of(formatEvent(simulator.getCurrentTimeMs(), 0)));
         simulator.runFor(Duration.ofSeconds(20));
         String onTime = formatEvent(simulator.getCurrentTimeMs(), 0);
         String late = formatEvent(simulator.getCurrentTimeMs(), 0);
