@@ -16,6 +16,7 @@ import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,25 @@ class ProducerTest {
         assertThat(cluster.produceBatch(3, 0, TestBatches.createBatch(7, 0, 1, 1, 0, 0, 0))
                         .status())
                 .isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+    }
+
+    @Test
+    void deposedLeaderDoesNotJudgeSequence() {
+        produceBatch(0, 0, 1);
+        cluster.getSimulator().getNetwork().isolateHost(cluster.getHost("log0"));
+        cluster.runForMs(1_100);
+        assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.OK);
+        List<ProduceResult> results = new ArrayList<>();
+
+        cluster.callService(
+                "log0",
+                service -> TestBatches.appendBatch(
+                        service, 3, INPUT_TOPIC, 0, TestBatches.createBatch(5, 0, 2, 1, 0, 2, 0), results::add));
+        cluster.runForMs(100);
+        cluster.getSimulator().getNetwork().healAllLinks();
+        cluster.awaitHealthy();
+
+        assertThat(results).extracting(ProduceResult::status).containsExactly(Status.NOT_LEADER);
     }
 
     @Test

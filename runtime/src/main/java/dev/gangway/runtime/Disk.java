@@ -30,7 +30,11 @@ public interface Disk {
     /** Takes ownership of {@code data}. Creates the file and its directories if needed. Not durable until synced. */
     void writeFile(String path, long position, ByteBuf data, Callback callback);
 
-    /** Makes the earlier writes to {@code path}, and its directory entry, durable. */
+    /**
+     * Makes the writes to {@code path} since its last sync, and its directory entry, durable. If that fails, they may stay
+     * readable, also for a later process, and no later sync stores them: Linux marks their pages as clean. So data that was
+     * only read is not known to be durable until it has been written and synced again.
+     */
     void syncFile(String path, Callback callback);
 
     /** {@link #writeFile} and {@link #syncFile} with one callback. */

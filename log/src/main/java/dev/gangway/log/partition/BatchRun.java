@@ -45,19 +45,8 @@ record BatchRun(int slot, long[] fields, int batchCount) {
         return crc == input.readInt() ? new BatchRun(slot, fields, batchCount) : null;
     }
 
-    void writeTo(ByteBuf output) {
-        if (batchCount == 0) {
-            return;
-        }
-        int start = output.writerIndex();
-        int byteCount = batchCount * FIELD_COUNT * Long.BYTES;
-        // One bulk copy: the event loop encodes a whole segment's index, which has up to a million fields, at once.
-        output.ensureWritable(byteCount)
-                .nioBuffer(start, byteCount)
-                .asLongBuffer()
-                .put(fields, 0, batchCount * FIELD_COUNT);
-        output.writerIndex(start + byteCount);
-        output.writeInt(Envelope.computeCrc(output, start, output.writerIndex() - start));
+    int countFields() {
+        return batchCount * FIELD_COUNT;
     }
 
     /** The index of the first batch that {@code query} selects, or the batch count. Most readers are near the end. */

@@ -2,7 +2,6 @@ package dev.gangway.log.partition;
 
 import dev.gangway.log.storage.Entries;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +29,5 @@ public final class IndexRebuilder {
 
     SegmentIndex getSegment() {
         return Objects.requireNonNull(segment);
-    }
-
-    public ByteBuf encodeFile(ByteBufAllocator allocator) {
-        return Objects.requireNonNull(segment).encodeFile(allocator);
     }
 }

@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 /** The last batches of each idempotent producer in each partition. Producers are in the order of their last append. */
 public final class ProducerTable {
     private static final int MAX_WINDOW_COUNT = 50_000;
+    /** Above this, a producer that has been idle for {@link #IDLE_TIMEOUT_MS} is evicted: every segment stores the table. */
+    private static final int MAX_IDLE_WINDOW_COUNT = 1_024;
+
+    /** Twice the longest default delivery timeout, which is librdkafka's. No such client retries a batch after that. */
+    private static final long IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
+
+    /** A longer time without any batch may be an outage, after which producers retry. It counts as this long. */
+    private static final long MAX_IDLE_STEP_MS = TimeUnit.SECONDS.toMillis(10);
+
     private static final long EXPIRY_MS = TimeUnit.DAYS.toMillis(7);
 
     private final Map<Long, Producer> producers = new LinkedHashMap<>();
@@ -23,12 +32,18 @@ public final class ProducerTable {
     private @Nullable Producer newestProducer;
 
     private int windowCount;
+    private long lastAppendTimeMs;
+
+    /** The time during which the shard has accepted batches. It restarts at a snapshot, which only delays evictions. */
+    private long activeTimeMs;
 
     /** What the sequence number of a batch means. */
     public enum Verdict {
         NEXT,
         DUPLICATE,
         OUT_OF_ORDER,
+        /** The producer has no batch in the partition, and does not start at sequence 0. */
+        UNKNOWN_PRODUCER,
         STALE_EPOCH
     }
 
@@ -36,6 +51,7 @@ public final class ProducerTable {
     public record SequenceCheck(Verdict verdict, long baseOffset, long appendTimeMs) {
         static final SequenceCheck NEXT = new SequenceCheck(Verdict.NEXT, -1, -1);
         static final SequenceCheck OUT_OF_ORDER = new SequenceCheck(Verdict.OUT_OF_ORDER, -1, -1);
+        static final SequenceCheck UNKNOWN_PRODUCER = new SequenceCheck(Verdict.UNKNOWN_PRODUCER, -1, -1);
         static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);
     }
 
@@ -43,6 +59,7 @@ public final class ProducerTable {
         final long id;
         final IntObjectHashMap<SequenceWindow> windowsBySlot = new IntObjectHashMap<>(2);
         long lastAppendTimeMs = Long.MIN_VALUE;
+        long lastActiveTimeMs;
 
         Producer(long id) {
             this.id = id;
@@ -55,10 +72,7 @@ public final class ProducerTable {
                 && buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET) >= 0;
     }
 
-    /**
-     * Classifies the batch at {@code index}. A new producer must start at sequence 0: a later batch that was
-     * accepted first would make the retry of an earlier one fail permanently. An evicted one continues at any sequence.
-     */
+    /** Classifies the batch at {@code index}. A new producer starts at sequence 0, and an evicted one continues at any. */
     public SequenceCheck checkSequence(int slot, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {
             return SequenceCheck.NEXT;
@@ -71,7 +85,7 @@ public final class ProducerTable {
         if (window == null) {
             return baseSequence == 0 || evictedProducers.mayContain(producerId)
                     ? SequenceCheck.NEXT
-                    : SequenceCheck.OUT_OF_ORDER;
+                    : SequenceCheck.UNKNOWN_PRODUCER;
         }
         return window.checkSequence(
                 buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
@@ -115,6 +129,9 @@ public final class ProducerTable {
                 batch.timestampMs());
         if (changed) {
             producer.lastAppendTimeMs = batch.timestampMs();
+            activeTimeMs += Math.min(MAX_IDLE_STEP_MS, Math.max(0, batch.timestampMs() - lastAppendTimeMs));
+            lastAppendTimeMs = batch.timestampMs();
+            producer.lastActiveTimeMs = activeTimeMs;
             evictProducers(batch.timestampMs() - EXPIRY_MS);
         }
     }
@@ -134,7 +151,9 @@ public final class ProducerTable {
     private void evictProducers(long minAppendTimeMs) {
         for (Iterator<Producer> oldestFirst = producers.values().iterator(); producers.size() > 1; ) {
             Producer oldest = oldestFirst.next();
-            if (oldest.lastAppendTimeMs >= minAppendTimeMs && windowCount <= MAX_WINDOW_COUNT) {
+            boolean idle = activeTimeMs - oldest.lastActiveTimeMs > IDLE_TIMEOUT_MS;
+            if (oldest.lastAppendTimeMs >= minAppendTimeMs
+                    && windowCount <= (idle ? MAX_IDLE_WINDOW_COUNT : MAX_WINDOW_COUNT)) {
                 return;
             }
             evictedProducers.addProducer(oldest.id);
@@ -161,6 +180,7 @@ public final class ProducerTable {
 
     void writeTo(ByteBuf output) {
         evictedProducers.writeTo(output);
+        output.ensureWritable(windowCount * (Long.BYTES + Integer.BYTES + SequenceWindow.MAX_STORED_BYTES));
         output.writeInt(windowCount);
         for (Producer producer : producers.values()) {
             for (var window : producer.windowsBySlot.entries()) {

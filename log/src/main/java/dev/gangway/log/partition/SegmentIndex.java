@@ -71,13 +71,7 @@ public final class SegmentIndex {
 
     void addEffect(EntryEffect effect) {
         for (StoredBatch batch : effect.batches()) {
-            int slot = batch.slot();
-            if (slot >= runs.length) {
-                growSlots(Math.max(slot + 1, endBounds.getSlotCount()));
-            }
-            runs[slot] = BatchRun.appendBatch(runs[slot], batchCounts[slot]++, batch);
-            byteCounts[slot] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[slot] + batch.size());
-            endBounds.addBatch(batch);
+            addBatch(batch);
             firstBatchClockMs = Math.min(firstBatchClockMs, effect.clockMs());
         }
         if (!effect.events().isEmpty()) {
@@ -85,6 +79,16 @@ public final class SegmentIndex {
         }
         endPosition = effect.endPosition();
         endClockMs = effect.clockMs();
+    }
+
+    void addBatch(StoredBatch batch) {
+        int slot = batch.slot();
+        if (slot >= runs.length) {
+            growSlots(Math.max(slot + 1, endBounds.getSlotCount()));
+        }
+        runs[slot] = BatchRun.appendBatch(runs[slot], batchCounts[slot]++, batch);
+        byteCounts[slot] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[slot] + batch.size());
+        endBounds.addBatch(batch);
     }
 
     private void growSlots(int slotCount) {
@@ -165,15 +169,14 @@ public final class SegmentIndex {
         callback.accept(true);
     }
 
-    /** Encodes the index file. Its bytes depend only on the segment's entries, so a repair reproduces them. */
-    ByteBuf encodeFile(ByteBufAllocator allocator) {
+    /** Encodes the first part of the index file. */
+    ByteBuf encodeSummary(ByteBufAllocator allocator) {
         ByteBuf output = allocator.buffer().writeZero(Envelope.HEADER_BYTES);
         endBounds.writeTo(output.writeLong(basePosition).writeLong(dataPosition));
         output.writeLong(endPosition).writeLong(endClockMs);
-        int runBytes = 0;
+
         for (int slot = 0; slot < endBounds.getSlotCount(); slot++) {
             output.writeInt(getBatchCount(slot)).writeInt(getByteCount(slot));
-            runBytes += BatchRun.getStoredBytes(getBatchCount(slot));
         }
         output.writeInt(events.size());
         for (LogEvent event : events) {
@@ -182,10 +185,7 @@ public final class SegmentIndex {
         }
         Envelope.sealBuffer(output);
         summaryBytes = output.writerIndex();
-        output.ensureWritable(runBytes);
-        for (int slot = 0; slot < runs.length; slot++) {
-            getRun(slot).writeTo(output);
-        }
+
         return output;
     }
 

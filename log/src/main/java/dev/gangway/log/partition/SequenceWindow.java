@@ -16,6 +16,8 @@ final class SequenceWindow {
 
     private static final int FIELD_COUNT = 3;
 
+    static final int MAX_STORED_BYTES = Short.BYTES + 1 + MAX_BATCH_COUNT * FIELD_COUNT * Long.BYTES;
+
     private final long[] fields = new long[MAX_BATCH_COUNT * FIELD_COUNT];
     private short producerEpoch;
 

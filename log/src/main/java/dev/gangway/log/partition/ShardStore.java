@@ -6,7 +6,6 @@ import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
 import dev.gangway.runtime.Environment;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * truncation replaces the whole store.
  */
 public final class ShardStore {
-    private final ByteBufAllocator allocator;
+    private final Environment environment;
     private final ShardFiles files;
     private final ShardLog log;
     private final ShardState state = new ShardState();
@@ -39,9 +38,10 @@ public final class ShardStore {
     private long replicatedEpoch;
     private boolean invalidSuffix;
     private boolean writingIndex;
+    private boolean closed;
 
     ShardStore(Environment environment, ShardFiles files, ShardLog.Listener listener) {
-        allocator = environment.network().getAllocator();
+        this.environment = environment;
         this.files = files;
         log = new ShardLog(environment, files, listener);
         reader = new StoredBatchReader(files, log, index);
@@ -162,6 +162,10 @@ public final class ShardStore {
      */
     public void maintainFiles(long retainedPosition) {
         writeNextIndex();
+        if (writingIndex && unwrittenSegments.isEmpty()) {
+            // A skip has removed the segment whose index is being written.
+            return;
+        }
         long deletablePosition = Math.min(index.getLogStart().dataPosition(), retainedPosition);
         SegmentIndex unwritten = unwrittenSegments.peek();
         log.deleteBefore(
@@ -174,8 +178,7 @@ public final class ShardStore {
             return;
         }
         writingIndex = true;
-        files.removeStaleBytes(segment.getBasePosition(), segment.getEndPosition());
-        files.writeIndex(segment.getBasePosition(), segment.encodeFile(allocator), () -> {
+        writeIndex(segment, () -> {
             writingIndex = false;
             if (!unwrittenSegments.remove(segment)) {
                 return;
@@ -188,6 +191,22 @@ public final class ShardStore {
             }
             lastWrittenSegment = segment;
             writeNextIndex();
+        });
+    }
+
+    /** Writes the index file of a repaired segment. */
+    public void writeIndex(IndexRebuilder rebuilder, Runnable callback) {
+        writeIndex(rebuilder.getSegment(), callback);
+    }
+
+    private void writeIndex(SegmentIndex segment, Runnable callback) {
+        files.removeStaleBytes(segment.getBasePosition(), segment.getEndPosition());
+        IndexEncoder.encodeFile(environment, segment, data -> {
+            if (closed) {
+                data.release();
+            } else {
+                files.writeIndex(segment.getBasePosition(), data, callback);
+            }
         });
     }
 
@@ -233,6 +252,7 @@ public final class ShardStore {
     }
 
     public void close() {
+        closed = true;
         log.close();
     }
 

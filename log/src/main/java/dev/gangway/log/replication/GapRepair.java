@@ -85,7 +85,7 @@ final class GapRepair implements SegmentRepair.Listener {
             attemptedBases.add(base);
             long end = Math.min(store.getLog().findGapEnd(base), nextBase == null ? Long.MAX_VALUE : nextBase);
             if (end > Math.max(base, store.getState().getLogStart().dataPosition())) {
-                repair = new SegmentRepair(node, files, store, peers, base, end, this);
+                repair = new SegmentRepair(files, store, peers, base, end, this);
                 repair.start();
                 return;
             }

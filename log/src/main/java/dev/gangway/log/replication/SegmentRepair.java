@@ -27,7 +27,6 @@ final class SegmentRepair {
     /** Larger writebacks would delay the syncs of live entries. */
     private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
-    private final LocalNode node;
     private final ShardFiles files;
     private final ShardStore store;
     private final PeerReader peers;
@@ -57,15 +56,8 @@ final class SegmentRepair {
     record Failure(long position, long end, List<String> silentVoters) {}
 
     /** The segment ends at {@code limit}, or earlier if another one starts there. */
-    SegmentRepair(
-            LocalNode node,
-            ShardFiles files,
-            ShardStore store,
-            PeerReader peers,
-            long base,
-            long limit,
-            Listener listener) {
-        this.node = node;
+    SegmentRepair(ShardFiles files, ShardStore store, PeerReader peers, long base, long limit, Listener listener) {
+
         this.files = files;
         this.store = store;
         this.peers = peers;
@@ -146,14 +138,12 @@ final class SegmentRepair {
         if (!needsIndex) {
             finishRepair(null);
         } else if (!inGap) {
-            files.writeIndex(base, rebuilder.encodeFile(node.getAllocator()), () -> finishRepair(null));
+            store.writeIndex(rebuilder, () -> finishRepair(null));
         } else if (syncedPosition < end) {
             syncedPosition = end;
             files.syncSegment(base, this::completeSegment);
         } else {
-            files.removeStaleBytes(base, end);
-            files.writeIndex(
-                    base, rebuilder.encodeFile(node.getAllocator()), () -> files.finishRepair(base, this::fillGap));
+            store.writeIndex(rebuilder, () -> files.finishRepair(base, this::fillGap));
         }
     }
 

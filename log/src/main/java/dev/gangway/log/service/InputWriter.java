@@ -38,6 +38,7 @@ final class InputWriter {
     private final Leader leader;
     private final ShardState state;
     private final int topicId;
+    private final UnknownProducers unknownProducers;
     private final MedianClock clock;
     private final FaultReporter faults;
     private final ProducerMonitor producers;
@@ -54,6 +55,10 @@ final class InputWriter {
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
+        unknownProducers = new UnknownProducers(() -> node.getTopology().topics().stream()
+                        .filter(other -> other.id() < topicId)
+                        .count()
+                < topicId - 1);
         producers = new ProducerMonitor(topic, shardId);
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
@@ -86,6 +91,10 @@ final class InputWriter {
         appendEntry(connectionId, batches.subList(firstIndex, batches.size()));
     }
 
+    UnknownProducers getUnknownProducers() {
+        return unknownProducers;
+    }
+
     static ProduceResult createRefusal(Status status) {
         return new ProduceResult(status, -1, -1);
     }
@@ -99,33 +108,35 @@ final class InputWriter {
         faults.recordAppend();
         long timeMs = advanceClock();
         ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
-        List<Answer> refusals = new ArrayList<>();
-        List<Answer> acknowledgements = new ArrayList<>(batches.size());
+        List<Answer> answers = new ArrayList<>(batches.size());
         for (ProducedBatch batch : batches) {
             int slot = state.getPartitions().findSlot(topicId, batch.partition());
             ProducerTable.SequenceCheck check = state.getProducers()
                     .checkSequence(slot, batch.data(), batch.data().readerIndex());
-            switch (check.verdict()) {
+            ProducerTable.Verdict verdict = check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER
+                    ? unknownProducers.classifyBatch(batch.partition(), batch.data())
+                    : check.verdict();
+            switch (verdict) {
+                case UNKNOWN_PRODUCER -> answers.add(new Answer(batch.callback(), createRefusal(Status.NOT_LEADER)));
                 case OUT_OF_ORDER ->
-                    refusals.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case STALE_EPOCH ->
-                    refusals.add(new Answer(batch.callback(), createRefusal(Status.STALE_PRODUCER_EPOCH)));
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.STALE_PRODUCER_EPOCH)));
                 case DUPLICATE ->
-                    acknowledgements.add(new Answer(
+                    answers.add(new Answer(
                             batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
                 case NEXT -> {
                     long baseOffset = state.getPartitions().getNextOffset(slot);
                     writeBatch(entry, connectionId, batch, baseOffset, timeMs);
-                    acknowledgements.add(
-                            new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
+                    answers.add(new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
                 }
             }
         }
         // Even without a batch, the entry carries the time that advanceClock has accounted for.
         leader.appendEntry(entry, timeMs, FlushPolicy.AFTER_INTERVAL);
-        leader.awaitCommit(committed -> acknowledgements.forEach(
+        // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
+        leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
-        refusals.forEach(answer -> answer.callback.accept(answer.result));
     }
 
     private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {

@@ -80,6 +80,10 @@ final class LocalPartitionService implements PartitionService {
             refuseBatches(topicId, batches, Status.NO_SPACE);
         } else {
             writer.appendBatches(connectionId, batches);
+            return;
+        }
+        if (writer != null) {
+            writer.getUnknownProducers().forgetRefusals();
         }
     }
 

@@ -8,6 +8,7 @@ import dev.gangway.runtime.file.FileHandleCache.Handle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,9 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 
 /**
@@ -37,11 +38,8 @@ final class DataDirectory {
     private final Trash trash;
     private final FileHandleCache handles = new FileHandleCache(MAX_OPEN_FILES);
 
-    /** Directories whose own entry, and whose ancestors' entries, are known to be durable. */
-    private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
-
-    /** Linux marks pages as clean when their write fails, so a second fsync would report success for lost data. */
-    private final Set<Path> filesWithFailedSync = ConcurrentHashMap.newKeySet();
+    /** Directories whose own entry, and whose ancestors' entries, are known to be durable, by {@link #toPrefix}. */
+    private final NavigableSet<String> durableDirectories = new ConcurrentSkipListSet<>();
 
     DataDirectory(Path directory, ByteBufAllocator allocator) throws IOException {
         this.root = directory.toAbsolutePath().normalize();
@@ -50,7 +48,7 @@ final class DataDirectory {
         while (!Files.exists(existingAncestor)) {
             existingAncestor = getParent(existingAncestor);
         }
-        durableDirectories.add(existingAncestor);
+        durableDirectories.add(toPrefix(existingAncestor));
         PrivateFiles.createDirectories(root);
         lock = acquireLock(root);
         PrivateFiles.restrictDirectory(root);
@@ -111,16 +109,9 @@ final class DataDirectory {
     }
 
     void syncFile(Path file) throws IOException {
-        if (filesWithFailedSync.contains(file)) {
-            throw new IOException("an earlier sync of " + file + " failed");
-        }
+
         try (Handle handle = handles.acquireHandle(file, false)) {
-            try {
-                handle.channel.force(false);
-            } catch (IOException e) {
-                filesWithFailedSync.add(file);
-                throw e;
-            }
+            handle.channel.force(false);
             if (!handle.entrySynced) {
                 syncEntry(file);
                 handle.entrySynced = true;
@@ -128,12 +119,11 @@ final class DataDirectory {
         }
     }
 
-    /** The caller truncates to a size that it knows to be intact, so an earlier failed sync no longer matters. */
     void truncateFile(Path file, long size) throws IOException {
         try (Handle handle = handles.acquireHandle(file, false)) {
             handle.channel.truncate(size);
         }
-        filesWithFailedSync.remove(file);
+
         syncFile(file);
     }
 
@@ -188,8 +178,8 @@ final class DataDirectory {
     }
 
     private void invalidatePath(Path path) throws IOException {
-        durableDirectories.removeIf(directory -> directory.startsWith(path));
-        filesWithFailedSync.removeIf(file -> file.startsWith(path));
+        String prefix = toPrefix(path);
+        durableDirectories.subSet(prefix, prefix + Character.MAX_VALUE).clear();
         handles.invalidateHandles(path);
     }
 
@@ -197,9 +187,9 @@ final class DataDirectory {
     private void syncEntry(Path path) throws IOException {
         Path directory = getParent(path);
         FileSync.syncPath(directory);
-        if (!durableDirectories.contains(directory)) {
+        if (!durableDirectories.contains(toPrefix(directory))) {
             syncEntry(directory);
-            durableDirectories.add(directory);
+            durableDirectories.add(toPrefix(directory));
         }
     }
 
@@ -223,6 +213,11 @@ final class DataDirectory {
         }
         channel.close();
         throw new IOException("data directory " + root + " is in use by another process");
+    }
+
+    /** The keys of a directory and of all below it are adjacent, so removing them does not visit the others. */
+    private static String toPrefix(Path directory) {
+        return directory + File.separator;
     }
 
     private static Path getParent(Path path) {

@@ -1,0 +1,80 @@
+package dev.gangway.log.partition;
+
+import dev.gangway.log.storage.Buffers;
+import dev.gangway.runtime.Environment;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes the index file of a sealed segment, which may have several MiB, in steps between which the event loop serves
+ * requests. The bytes depend only on the segment's entries, so a repair reproduces them.
+ */
+final class IndexEncoder {
+    private static final int STEP_BYTES = 128 << 10;
+
+    /** A task without a delay would run before the loop polls its sockets. */
+    private static final long STEP_DELAY_NS = 100_000;
+
+    private final Environment environment;
+    private final SegmentIndex segment;
+    private final Consumer<ByteBuf> callback;
+    private final List<ByteBuf> parts = new ArrayList<>();
+    private final CRC32C runCrc = new CRC32C();
+    private int slot;
+    private int fieldIndex;
+
+    private IndexEncoder(Environment environment, SegmentIndex segment, Consumer<ByteBuf> callback) {
+        this.environment = environment;
+        this.segment = segment;
+        this.callback = callback;
+    }
+
+    /** {@code callback} may run inside the call, and owns the data. */
+    static void encodeFile(Environment environment, SegmentIndex segment, Consumer<ByteBuf> callback) {
+        IndexEncoder encoder = new IndexEncoder(environment, segment, callback);
+        encoder.parts.add(segment.encodeSummary(environment.network().getAllocator()));
+        encoder.encodeRuns();
+    }
+
+    private void encodeRuns() {
+        ByteBufAllocator allocator = environment.network().getAllocator();
+        ByteBuf output = allocator.buffer(STEP_BYTES);
+        parts.add(output);
+        for (; slot < segment.getEndBounds().getSlotCount(); slot++) {
+            if (!encodeRun(segment.getRun(slot), output)) {
+                environment.loop().scheduleTask(STEP_DELAY_NS, this::encodeRuns);
+                return;
+            }
+        }
+        callback.accept(Buffers.concatenateBuffers(allocator, parts));
+    }
+
+    /** Returns false if {@code output} is full before the run ends. */
+    private boolean encodeRun(BatchRun run, ByteBuf output) {
+        if (run.batchCount() == 0) {
+            return true;
+        }
+        int fieldCount =
+                Math.min(run.countFields() - fieldIndex, (output.writableBytes() - Integer.BYTES) / Long.BYTES);
+        if (fieldCount <= 0) {
+            return false;
+        }
+        ByteBuffer bytes = output.nioBuffer(output.writerIndex(), fieldCount * Long.BYTES);
+        bytes.asLongBuffer().put(run.fields(), fieldIndex, fieldCount);
+        runCrc.update(bytes);
+        output.writerIndex(output.writerIndex() + fieldCount * Long.BYTES);
+        fieldIndex += fieldCount;
+        if (fieldIndex < run.countFields()) {
+            return false;
+        }
+        output.writeInt((int) runCrc.getValue());
+        runCrc.reset();
+        fieldIndex = 0;
+        return true;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.gangway.log.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.simulatedruntime.Simulator;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IndexEncoderTest {
+    @Test
+    void encodesLargeIndexInSeveralTasks() {
+        int[] batchCounts = {20_000, 0, 1, 4_095, 4_096, 3};
+        Simulator simulator = new Simulator(1);
+        SegmentIndex segment = new SegmentIndex(0, 0, new PartitionBounds());
+        for (int slot = 0; slot < batchCounts.length; slot++) {
+            for (int offset = 0; offset < batchCounts[slot]; offset++) {
+                segment.addBatch(new StoredBatch(slot, 100L * offset, 100, offset, offset + 1, offset));
+            }
+        }
+        List<ByteBuf> files = new ArrayList<>();
+
+        IndexEncoder.encodeFile(simulator.addHost("log").start().createEnvironment(), segment, files::add);
+
+        assertThat(files).isEmpty();
+        simulator.runUntil(() -> !files.isEmpty(), Duration.ofSeconds(1));
+        ByteBuf file = files.get(0).skipBytes(files.get(0).getInt(0));
+        for (int slot = 0; slot < batchCounts.length; slot++) {
+            if (batchCounts[slot] > 0) {
+                assertThat(BatchRun.readFrom(file, slot, batchCounts[slot]).fields())
+                        .isEqualTo(segment.getRun(slot).copyRun().fields());
+            }
+        }
+        assertThat(file.readableBytes()).isZero();
+        file.release();
+    }
+}
