@@ -199,6 +199,57 @@ class DamageTest {
     }
 
     @Test
+    void repairsLastEntryOfTermFromReplicaThatLacksNextTerm() {
+        createCluster(3, 1 << 20);
+        produceBatches(10);
+        String path = listLogFiles("log0").get(0);
+        byte[] firstTerm = getDisk("log0").readFile(path);
+        cluster.getCoordinator().appointLeader(1, "log1");
+        cluster.awaitHealthy();
+        produceBatches(10);
+
+        restartCluster(nodeId -> {
+            if (nodeId.equals("log2")) {
+                getDisk(nodeId).writeFile(path, firstTerm);
+            } else {
+                getDisk(nodeId).corruptFile(path, firstTerm.length - 1);
+            }
+        });
+
+        assertRepaired(20);
+    }
+
+    @Test
+    void leaderSealsOpenSegmentWhoseEntryIsLostSoThatRestartKeepsLaterOnes() {
+        createCluster(3, 1 << 20);
+        produceBatches(100);
+        String path = listLogFiles("log0").get(0);
+        cluster.getNodeIds().forEach(nodeId -> getDisk(nodeId).zeroRange(path, 10_000, 1_000));
+        cluster.readPartition("log0", INPUT_TOPIC, 0, 0);
+        awaitWait(Wait.SEALED_SEGMENTS);
+
+        restartCluster(nodeId -> {});
+
+        cluster.awaitHealthy();
+        assertThat(cluster.readPartition(cluster.getLeader(1), INPUT_TOPIC, 0, 50)
+                        .status())
+                .isEqualTo(Status.OK);
+    }
+
+    @Test
+    void readErrorIsNoLoss() {
+        createCluster(1, 8 << 10);
+        produceBatches(100);
+        getDisk("log0").setFailureProbability(1);
+        cluster.readPartition("log0", INPUT_TOPIC, 0, 0);
+
+        assertThat(awaitWait(Wait.REPLICAS).detail()).contains("waiting for log0");
+
+        getDisk("log0").clearFaults();
+        assertRepaired(100);
+    }
+
+    @Test
     void keepsDamagedOpenSegmentUntilEveryReplicaHasAnswered() {
         createCluster(3, 1 << 20);
         cluster.getCoordinator().stopRecordingPositions();

@@ -8,6 +8,8 @@ import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.storage.Entries;
+import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.Envelope;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.simulatedruntime.SimulatedDisk;
@@ -154,15 +156,26 @@ class RecoveryTest {
     @ParameterizedTest
     @ValueSource(strings = {"log", "index"})
     void repairsEveryDamagedFileOfLeader(String fileName) {
+        SimulatedDisk disk = cluster.getHost("log0").getDisk();
         cluster.produceBatches(0, 150);
         cluster.runForMs(500);
         cluster.readSegmentFiles("log0", 1).keySet().stream()
                 .filter(path -> path.endsWith(fileName))
                 .limit(5)
-                .forEach(path -> cluster.getHost("log0").getDisk().corruptFile(path, 300));
+                .forEach(path ->
+                        disk.corruptFile(path, fileName.equals("log") ? findBatchByte(disk.readFile(path)) : 300));
 
         assertValues(150);
         assertIdenticalReplicas();
+    }
+
+    /** A byte that a consumer reads. Only scrubbing finds damage in an entry's header. */
+    private static int findBatchByte(byte[] segment) {
+        ByteBuf entries = Unpooled.wrappedBuffer(segment);
+        while (Entries.getType(Entries.readEntry(entries)) != EntryType.INPUT_BATCHES) {
+            assertThat(entries.isReadable()).isTrue();
+        }
+        return entries.readerIndex() - 100;
     }
 
     @Test

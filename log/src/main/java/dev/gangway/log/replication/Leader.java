@@ -193,10 +193,16 @@ public final class Leader {
     private void startTerm() {
         phase = Phase.STARTING;
         ShardLog log = store.getLog();
+        long previousTerm = store.getState().getTerms().findLastTerm();
         if (!log.isEmpty()) {
             rollPosition = log.findSegmentBase(log.getEndPosition()) + replica.getSegmentBytes();
         }
-        termStartPosition = appendEntry(allocateEntry(EntryType.CLOCK, 0));
+        if (log.getEndPosition() >= rollPosition && !log.isEmpty()) {
+            // The term starts with the entry that names the previous one.
+            rollPosition = log.getEndPosition() + 1;
+        }
+        termStartPosition =
+                appendEntry(allocateEntry(EntryType.CLOCK, Long.BYTES).writeLong(log.isEmpty() ? term : previousTerm));
         links.forEach(FollowerLink::alignFollower);
     }
 

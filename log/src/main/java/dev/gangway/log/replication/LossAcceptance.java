@@ -45,7 +45,9 @@ final class LossAcceptance {
                 return;
             }
         }
-        if (store.getLog().findSegmentBase(store.getLog().getEndPosition()) < failure.end()) {
+        if (store.getIndex().getOpenSegment().getBasePosition()
+                        == store.getLog().findSegmentBase(store.getLog().getEndPosition())
+                && store.getIndex().getOpenSegment().getFirstBatchClockMs() != Long.MAX_VALUE) {
             leader.rollSegment();
         }
     }

@@ -61,8 +61,12 @@ final class PeerReader {
     }
 
     /** After an empty result, the voters that may have the entry. */
-    List<String> findSilentVoters() {
-        return node.findSilentVoters(shard, answeredPeerIds);
+    List<String> findSilentVoters(boolean includeSelf) {
+        List<String> voters = new ArrayList<>(node.findSilentVoters(shard, answeredPeerIds));
+        if (includeSelf) {
+            voters.add(node.getId());
+        }
+        return voters;
     }
 
     void handleTick() {

@@ -139,11 +139,14 @@ public final class Replica implements ShardLog.Listener {
                 markRecovering();
                 reloadStore(Long.MAX_VALUE);
                 return;
-            } else if (failure.silentVoters().isEmpty()
-                    && leader != null
-                    && leader.isElected()
-                    && recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
-                LossAcceptance.trimLostEntries(leader, failure);
+            } else if (failure.silentVoters().isEmpty() && leader != null && leader.isElected()) {
+                ShardLog log = loadedStore.getLog();
+                if (failure.position() >= log.findSegmentBase(log.getEndPosition())) {
+                    // Once the segment is sealed, a reload or a follower no longer needs the lost entry.
+                    leader.rollSegment();
+                } else if (recordedPosition.lossAcceptedEpoch() == shard.leaderEpoch()) {
+                    LossAcceptance.trimLostEntries(leader, failure);
+                }
                 return;
             }
         }

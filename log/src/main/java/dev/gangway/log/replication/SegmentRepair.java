@@ -6,7 +6,6 @@ import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +88,15 @@ final class SegmentRepair {
             if (!closed && entries.isReadable()) {
                 addEntries(position, entries, inGap);
             } else if (!closed) {
-                fetchEntries(position);
+                fetchEntries(position, false);
             }
             data.release();
         };
-        files.readEntries(base, position, end, READ_BYTES, onData, error -> onData.accept(Unpooled.EMPTY_BUFFER));
+        files.readEntries(base, position, end, READ_BYTES, onData, error -> {
+            if (!closed) {
+                fetchEntries(position, true);
+            }
+        });
     }
 
     private boolean isOwnEntry(ByteBuf entry) {
@@ -101,10 +104,11 @@ final class SegmentRepair {
                 && (Entries.getPosition(entry) > base || Entries.getType(entry) == EntryType.SEGMENT_START);
     }
 
-    private void fetchEntries(long position) {
+    /** After {@code readFailed}, the local file may still have the entry. */
+    private void fetchEntries(long position, boolean readFailed) {
         peers.fetchEntries(position, end, this::isOwnEntry, entries -> {
             if (!entries.isReadable()) {
-                finishRepair(new Failure(position, end, peers.findSilentVoters()));
+                finishRepair(new Failure(position, end, peers.findSilentVoters(readFailed)));
             } else if (position > base && Entries.getType(entries.slice()) == EntryType.SEGMENT_START) {
                 end = position;
                 completeSegment();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * answered. That costs no availability: a replica that has lost entries votes only together with all others.
  *
  * <p>The tail may be uncommitted, so a peer may hold other entries at the same positions. One leader writes all entries
- * of a term, so an entry belongs to this log if it has the term of the next intact entry, or if its peer holds that
- * entry too.
+ * of a term, so an entry belongs to this log if it has the term that precedes the next intact entry, or if its peer holds
+ * that entry too.
  */
 final class TailRepair implements ShardLoader.PeerSource {
     private final LocalNode node;
@@ -79,7 +79,7 @@ final class TailRepair implements ShardLoader.PeerSource {
         fetcher.fetchEntries(
                 current.position,
                 current.next.position(),
-                entry -> holdsNextEntry || Entries.getTerm(entry) == current.next.term(),
+                entry -> holdsNextEntry || Entries.getTerm(entry) == current.next.previousTerm(),
                 entries -> {
                     if (entries.isReadable()) {
                         completeRequest(current, entries);

@@ -18,8 +18,16 @@ public final class EntryScanner {
     private final Consumer<@Nullable IntactEntry> onResult;
     private final Consumer<IOException> onError;
 
-    /** Identifies an entry. */
-    public record IntactEntry(long position, long term) {}
+    /** Identifies an entry. {@code previousTerm} is that of the entry before it, unless an earlier release began a term with it. */
+    public record IntactEntry(long position, long term, long previousTerm) {
+        static IntactEntry fromEntry(ByteBuf entry) {
+            boolean startsTerm =
+                    Entries.getType(entry) == EntryType.CLOCK && entry.readableBytes() > Entries.HEADER_BYTES;
+            long term = Entries.getTerm(entry);
+            return new IntactEntry(
+                    Entries.getPosition(entry), term, startsTerm ? entry.getLong(Entries.HEADER_BYTES) : term);
+        }
+    }
 
     /** {@code onResult} receives null if no intact entry follows. */
     public EntryScanner(ShardFiles files, Consumer<@Nullable IntactEntry> onResult, Consumer<IOException> onError) {
@@ -62,8 +70,7 @@ public final class EntryScanner {
 
     private void verifyEntry(long base, long position) {
         Consumer<ByteBuf> onData = entries -> {
-            IntactEntry found =
-                    entries.isReadable() ? new IntactEntry(position, Entries.getTerm(entries.slice())) : null;
+            IntactEntry found = entries.isReadable() ? IntactEntry.fromEntry(Entries.readEntry(entries)) : null;
             entries.release();
             if (found == null) {
                 scanSegment(base, position + 1);

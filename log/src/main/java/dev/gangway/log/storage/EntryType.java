@@ -4,7 +4,7 @@ package dev.gangway.log.storage;
 public enum EntryType {
     /** The first entry of every segment. Body: a snapshot of the state that all earlier entries produce. */
     SEGMENT_START(0),
-    /** No body. Starts a term, advances the clock, or confirms that the leader is current. */
+    /** Starts a term, advances the clock, or confirms that the leader is current. Body: nothing, or the previous entry's term. */
     CLOCK(1),
     /** Body: the incarnation of a recovering replica, which is healthy once it holds this entry and it is committed. */
     JOIN(2),

@@ -173,7 +173,6 @@ public final class ShardLog {
         } else {
             Consumer<ByteBuf> complete = data -> {
                 if (!data.isReadable()) {
-                    lastUnreadablePosition = Math.max(lastUnreadablePosition, position);
                     reportDamage(position);
                 }
                 callback.accept(data);
@@ -263,6 +262,7 @@ public final class ShardLog {
             return;
         }
         if (containsPosition(position)) {
+            lastUnreadablePosition = Math.max(lastUnreadablePosition, position);
             listener.onDamagedSegment(findSegmentBase(position));
         } else {
             reportGapRead();
@@ -340,7 +340,7 @@ public final class ShardLog {
                 .sum();
     }
 
-    /** Whether {@link #readEntries} has failed in the segment that contains {@code position}, or in a later one. */
+    /** Whether a read has failed in the segment that contains {@code position}, or in a later one. */
     public boolean wasDamaged(long position) {
         return lastUnreadablePosition >= findSegmentBase(position);
     }
