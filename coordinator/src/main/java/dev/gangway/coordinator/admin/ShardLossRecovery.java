@@ -14,6 +14,7 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
 import dev.gangway.protocol.cluster.InputEnd;
+import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
@@ -22,11 +23,14 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +38,9 @@ import java.util.stream.Collectors;
  * lost offsets again, so the same command moves the jobs that had read them back to the shard's end.
  */
 final class ShardLossRecovery {
+    /** How far a job's rows may be ahead of its commit while the coordinators are available. */
+    private static final long UNCOMMITTED_RESULTS_MS = 1_000;
+
     private final Transaction transaction;
     private final Metadata metadata;
     private final Membership membership;
@@ -125,7 +132,13 @@ final class ShardLossRecovery {
             lostCount +=
                     Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
         }
-        transaction.addChange(new Change.RewindInput(job.id(), endOffsets));
+        long minWatermark = job.spec().source().mode() == JobSpec.Mode.LIVE
+                ? job.committed().watermark() + UNCOMMITTED_RESULTS_MS
+                : Watermarks.MIN;
+        Map<Integer, InputLoss> lossesByPartition = new TreeMap<>();
+        endOffsets.forEach(
+                (partition, offset) -> lossesByPartition.put(partition, new InputLoss(offset, minWatermark)));
+        transaction.addChange(new Change.RewindInput(job.id(), lossesByPartition));
         JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
         addEffect(
                 job,

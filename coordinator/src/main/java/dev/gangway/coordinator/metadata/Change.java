@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -75,11 +76,11 @@ public sealed interface Change {
         }
     }
 
-    /** Lowers the job's input offsets to at most {@code endOffsets}, by partition. */
-    record RewindInput(long jobId, Map<Integer, Long> endOffsets) implements Change {
+    /** Adds {@code losses} to the job's checkpoints, by partition. */
+    record RewindInput(long jobId, Map<Integer, InputLoss> losses) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putJob(metadata.getJob(jobId).rewindInput(endOffsets));
+            metadata.putJob(metadata.getJob(jobId).rewindInput(losses));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.JobCommit;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
@@ -163,11 +164,13 @@ public record Job(
         return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()));
     }
 
-    Job rewindInput(Map<Integer, Long> endOffsets) {
+    Job rewindInput(Map<Integer, InputLoss> losses) {
         CommittedEpoch old = committed();
         List<SourceCheckpoint> checkpoints = old.checkpoints().stream()
-                .map(checkpoint ->
-                        checkpoint.limitOffset(endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE)))
+                .map(checkpoint -> {
+                    InputLoss loss = losses.get(checkpoint.partition());
+                    return loss == null ? checkpoint : checkpoint.addLoss(loss);
+                })
                 .toList();
         CommittedEpoch rewound =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());

@@ -3,15 +3,18 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.watermark.PartitionWatermark;
+import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The progress of one partition reader.
  *
  * <p>A checkpoint's state is a version byte, the end offset, the clock, {@link #legacyClassesUntil} and the watermark's state. The metadata log that
- * stores it adds the checksum.
+ * stores it adds the checksum. {@link InputLoss} prefixes may precede it.
  */
 final class PartitionState {
     private static final int LAST_LEGACY_VERSION = 3;
@@ -20,6 +23,7 @@ final class PartitionState {
     final long endOffset;
     final long committedWatermark;
     final PartitionWatermark watermark;
+    private final List<InputLoss> losses = new ArrayList<>();
     long nextOffset;
     long clockMs = Watermarks.MIN;
 
@@ -38,6 +42,14 @@ final class PartitionState {
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
+        InputLoss loss = InputLoss.readPrefix(checkpoint.state());
+        if (loss != null) {
+            SourceCheckpoint rest = new SourceCheckpoint(
+                    checkpoint.partition(), checkpoint.offset(), InputLoss.removePrefix(checkpoint.state()));
+            PartitionState state = restoreState(source, rest, committedWatermark);
+            state.losses.add(loss);
+            return state;
+        }
         ByteReader input = new ByteReader().wrapArray(checkpoint.state(), 0, checkpoint.state().length);
         byte version = input.readByte();
         if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
@@ -61,7 +73,22 @@ final class PartitionState {
         output.writeZigzag(clockMs);
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
-        return new SourceCheckpoint(partition, nextOffset, output.toByteArray());
+        byte[] state = output.toByteArray();
+        losses.removeIf(loss -> loss.minWatermark() <= watermark.getWatermark());
+        for (InputLoss loss : losses) {
+            state = loss.addPrefix(state);
+        }
+        return new SourceCheckpoint(partition, nextOffset, state);
+    }
+
+    /** The watermark against which the record at {@code offset} is classified. */
+    long findWatermark(long offset) {
+        long result = watermark.getWatermark();
+        for (int index = 0; index < losses.size(); index++) {
+            InputLoss loss = losses.get(index);
+            result = offset >= loss.offset() ? Math.max(result, loss.minWatermark()) : result;
+        }
+        return result;
     }
 
     boolean isFinished() {

@@ -62,7 +62,7 @@ final class RecordClassifier {
             reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
             return;
         }
-        long watermark = state.watermark.getWatermark();
+        long watermark = state.findWatermark(offset);
         if (watermark < state.legacyClassesUntil) {
             if (event.hasMissingKey()) {
                 // Its malformed row is committed.
@@ -119,7 +119,7 @@ final class RecordClassifier {
     }
 
     private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
-        long watermark = state.watermark.getWatermark();
+        long watermark = state.findWatermark(offset);
         ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
         if (filter.admitRecord(watermark, row.getLength())) {
             exceptionCounts.merge(reason, 1L, Long::sum);

@@ -7,7 +7,8 @@ package dev.gangway.protocol.cluster;
  * @param state the reader's watermark state at {@code offset}; opaque outside the source operator
  */
 public record SourceCheckpoint(int partition, long offset, byte[] state) {
-    public SourceCheckpoint limitOffset(long maxOffset) {
-        return new SourceCheckpoint(partition, Math.min(offset, maxOffset), state);
+    /** Continues at {@code loss.offset()} at the latest. */
+    public SourceCheckpoint addLoss(InputLoss loss) {
+        return new SourceCheckpoint(partition, Math.min(offset, loss.offset()), loss.addPrefix(state));
     }
 }

@@ -1,0 +1,40 @@
+package dev.gangway.protocol.cluster;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a partition's reader that the records from {@code offset} on replace lost ones. A replay would otherwise take
+ * those with an effective time below the job's results for records that it has already processed, and drop them.
+ *
+ * <p>It is an optional prefix of a {@link SourceCheckpoint}'s state. Layout: a zero in place of the state's version (1
+ * byte), {@code offset} (8), {@code minWatermark} (8).
+ *
+ * @param minWatermark these records are classified against at least this watermark
+ */
+public record InputLoss(long offset, long minWatermark) {
+    private static final byte MARKER = 0;
+    private static final int BYTES = 1 + 2 * Long.BYTES;
+
+    /** Returns null if {@code state} has no such prefix. */
+    public static @Nullable InputLoss readPrefix(byte[] state) {
+        ByteBuffer buffer = ByteBuffer.wrap(state);
+        return state.length > BYTES && buffer.get() == MARKER
+                ? new InputLoss(buffer.getLong(), buffer.getLong())
+                : null;
+    }
+
+    public static byte[] removePrefix(byte[] state) {
+        return Arrays.copyOfRange(state, BYTES, state.length);
+    }
+
+    public byte[] addPrefix(byte[] state) {
+        return ByteBuffer.allocate(BYTES + state.length)
+                .put(MARKER)
+                .putLong(offset)
+                .putLong(minWatermark)
+                .put(state)
+                .array();
+    }
+}
