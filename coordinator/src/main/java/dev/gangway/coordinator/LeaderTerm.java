@@ -19,6 +19,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.SpareWarmer;
+import dev.gangway.coordinator.scheduling.SwitchSupervisor;
 import dev.gangway.coordinator.shard.PositionRecorder;
 import dev.gangway.coordinator.shard.ReplicaMover;
 import dev.gangway.coordinator.shard.ReplicaPlanner;
@@ -51,6 +52,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     private final JobExecutor executor;
     private final Scheduler scheduler;
     private final MovePlanner movePlanner;
+    private final SwitchSupervisor switches;
     private final TopologyPublisher publisher;
     private final ShardLeaderSupervisor leaderSupervisor;
     private final KafkaRequestHandler kafkaRequests;
@@ -65,6 +67,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         registry = new NodeRegistry(clock, store, membership);
         executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
         scheduler = new Scheduler(clock, store, membership, executor);
+        switches = new SwitchSupervisor(clock, store, membership, executor, scheduler);
         movePlanner = new MovePlanner(clock, store, membership, executor);
         new SpareWarmer(store, membership, executor).start(clock);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
@@ -98,8 +101,10 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         for (Change change : changes) {
             if (change instanceof Change.CommitEpoch commit) {
                 Job job = metadata.getJob(commit.jobId());
-                publisher.publishCommit(job);
                 executor.handleCommit(job);
+                if (metadata.findFence(job).pendingSwitch() != null) {
+                    clock.scheduleNs(0, switches::advanceSwitches);
+                }
             }
         }
         if (metadata.getTopologyVersion() != publishedVersion) {
@@ -137,7 +142,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 executor.handleWorkerMessage(worker, message);
             }
         } else if (message instanceof NodeMessage.LogHeartbeat) {
-            executor.handleLogHeartbeat();
+            switches.advanceSwitches();
         } else {
             kafkaRequests.handleMessage((LogSession) session, message);
         }

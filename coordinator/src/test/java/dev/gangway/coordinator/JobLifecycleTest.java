@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.coordinator.fixtures.FakeWorker;
 import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
-import dev.gangway.coordinator.fixtures.WorkerBehavior;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
@@ -26,7 +25,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class JobLifecycleTest {
-    private static final long STEP_MS = WorkerBehavior.WATERMARK_STEP_MS;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 3);
 
@@ -35,32 +33,49 @@ class JobLifecycleTest {
     }
 
     @Test
-    void committedWatermarkFollowsTheSlowestOutputShardAndKeyGroup() {
+    void committedWatermarkFollowsTheSlowestKeyGroup() {
         cluster.behavior.emitLagMs = 35;
-        cluster.logNodes.get("log-2").maxVisibleEpoch = 20;
         cluster.submitJob("job", 2);
-        JobStatus job = cluster.waitUntilRunning("job", status -> status.committedEpoch() > 40, 5);
-        assertThat(job.committedWatermark()).isEqualTo(20 * STEP_MS - 35);
+        cluster.runForMs(500);
+        JobStatus job = cluster.changeJob("job", AdminService::suspendJob);
+        assertThat(job.reason()).contains("some partitions may have rows beyond committed_watermark");
+        cluster.changeJob("job", AdminService::resumeJob);
+        assertThat(job.committedWatermark()).isEqualTo(getBase().watermark() - 35);
+    }
 
-        cluster.logNodes.get("log-2").maxVisibleEpoch = Long.MAX_VALUE;
-        long lastEpoch = cluster.changeJob("job", AdminService::cancelJob).committedEpoch();
-        cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() == lastEpoch * STEP_MS - 35, 1);
+    @Test
+    void stoppedJobEndsAtTheHighestWrittenWatermarkAndKeepsItsTotals() {
+        cluster.submitJob("job", 2);
+        cluster.runForMs(500);
+        JobStatus job = cluster.changeJob("job", AdminService::suspendJob);
+        assertThat(job.state()).isEqualTo(JobState.SUSPENDED);
+        assertThat(job.reason()).doesNotContain("beyond");
+        Deployment last = cluster.checker.getLastDeployment("job");
+        assertThat(job.committedWatermark()).isEqualTo(cluster.checker.findEndWatermark(last.jobId()));
+
+        job = cluster.changeJob("job", AdminService::resumeJob);
+        assertThat(job.metrics().onTimeCount()).isEqualTo(last.members().size() * job.committedWatermark());
+    }
+
+    private Deployment.CommittedEpoch getBase() {
+        return cluster.checker.getLastDeployment("job").base();
     }
 
     @Test
     void backfillFinishesOnlyWhenItsLastRowsAreVisible() {
-        cluster.behavior.finalEpoch = 5;
-        cluster.logNodes.get("log-1").maxVisibleEpoch = 4;
+        cluster.behavior.inputEnded = true;
+        cluster.behavior.emitLagMs = 35;
         cluster.submitJob("job", 2);
-        cluster.waitUntilRunning("job", job -> job.committedEpoch() > 20, 5);
-        cluster.logNodes.get("log-1").maxVisibleEpoch = Long.MAX_VALUE;
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        cluster.behavior.emitLagMs = 0;
         cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.FINISHED, 1);
         cluster.runForMs(10);
         assertThat(cluster.getJob("job").committedWatermark()).isEqualTo(Watermarks.MAX);
         assertThat(cluster.workers.values()).noneMatch(FakeWorker::holdsState);
         assertThat(getAssignment().pins()).isEmpty();
         assertThat(getAssignment().topology().shards()).noneMatch(shard -> shard.kind() == TopicKind.CHANGELOG);
-        assertThat(getAssignment().jobs()).hasSize(1);
+        assertThat(getAssignment().fences()).hasSize(1);
     }
 
     @Test
@@ -68,7 +83,7 @@ class JobLifecycleTest {
         cluster.behavior.emitLagMs = 35;
         cluster.submitJob("job", 2);
         cluster.waitUntilRunning("job", job -> job.committedEpoch() >= 23, 5);
-        long epoch = cluster.changeJob("job", AdminService::suspendJob).committedEpoch();
+        JobStatus suspended = cluster.changeJob("job", AdminService::suspendJob);
         cluster.runForMs(1_500);
         assertThat(cluster.getClusterStatus().freeSlots()).isEqualTo(16);
         assertThat(cluster.countRunningTasks()).isZero();
@@ -81,8 +96,10 @@ class JobLifecycleTest {
                 Kind.CONFLICT,
                 "job job");
         List<RetentionPin> pins = getAssignment().pins();
-        long restoreWatermark = epoch * STEP_MS - 35;
-        assertThat(pins.get(0).offsets()).containsOnly(20).hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
+        long restoreWatermark = suspended.committedWatermark();
+        assertThat(pins.get(0).offsets())
+                .containsOnly(restoreWatermark + 35)
+                .hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
         assertThat(pins.subList(1, 4))
                 .extracting(pin -> restoreWatermark - pin.afterTimestampMs())
                 .containsExactly(JobSpecs.RETENTION_MS + 5_000, 65_100L, 65_100L);
@@ -93,7 +110,7 @@ class JobLifecycleTest {
         assertThat(cluster.changeJob("job", AdminService::resumeJob).state()).isEqualTo(JobState.RUNNING);
         Deployment.CommittedEpoch base =
                 cluster.checker.getLastDeployment("job").base();
-        assertThat(base.epoch()).isEqualTo(epoch);
+        assertThat(base.epoch()).isEqualTo(suspended.committedEpoch());
         assertThat(base.emitPositions()).containsExactly(new EmitPosition(1, 0, restoreWatermark));
         assertRefused(() -> cluster.changeJob("other", AdminService::resumeJob), Kind.CONFLICT, "CANCELED");
     }
@@ -116,18 +133,54 @@ class JobLifecycleTest {
         cluster.runForMs(500);
         List<JobSpec.Window> windows =
                 List.of(JobSpecs.createWindow(1, "job-new"), JobSpecs.createWindow(2, "job-cards"));
-        JobStatus job = cluster.updateJob(JobSpecs.createSpec("job", 4, windows));
+        cluster.behavior.fillsPaused = true;
+        long updateWatermark =
+                cluster.changeJob("job", AdminService::suspendJob).committedWatermark();
+        cluster.updateJob(JobSpecs.createSpec("job", 4, windows));
+        cluster.changeJob("job", AdminService::resumeJob);
+        cluster.runForMs(500);
+        JobStatus job = cluster.getJob("job");
         assertThat(job.runningTasks()).isEqualTo(16);
         assertThat(job.maxParallelism()).isEqualTo(32);
+        assertThat(cluster.checker.getLastDeployment("job").stages())
+                .extracting(Deployment.Stage::stageId)
+                .containsExactly(0, 1);
+        assertThat(job.coverage()).singleElement().returns("job-new", JobStatus.Coverage::outputTopic);
+        assertThat(job.committedWatermark()).isEqualTo(updateWatermark);
+
+        cluster.behavior.fillsPaused = false;
+        cluster.waitUntilRunning("job", status -> status.coverage().isEmpty(), 2);
         Deployment deployment = cluster.checker.getLastDeployment("job");
         assertThat(deployment.stages()).extracting(Deployment.Stage::stageId).containsExactly(0, 3, 1);
         assertThat(deployment.stages())
                 .extracting(Deployment.Stage::historyStart)
-                .containsExactly(Watermarks.MIN, deployment.base().watermark(), Watermarks.MIN);
+                .containsExactly(Watermarks.MIN, windows.get(0).findWindowStart(updateWatermark), Watermarks.MIN);
         assertThat(getAssignment().topology().topics())
                 .extracting(TopicInfo::name)
                 .contains("job-merchants", "job-new")
                 .noneMatch(name -> name.endsWith("changelog-2"));
+    }
+
+    @Test
+    void addedStageWithoutRetainedInputSaysWhenItsFirstRowComes() {
+        cluster.submitJob("job", 2);
+        cluster.runForMs(500);
+        cluster.behavior.inputDeletedThroughMs = 100;
+        JobSpec.Window window = JobSpecs.createWindow(1, "job-new");
+        JobStatus job = cluster.updateJob(JobSpecs.createSpec("job", 2, List.of(window)));
+        assertThat(job.coverage())
+                .singleElement()
+                .returns(getBase().watermark() + window.findLargestSizeMs(), JobStatus.Coverage::untilMs);
+        assertThat(job.coverage().get(0).detail()).startsWith("job-new gets its first row at");
+    }
+
+    @Test
+    void jobWhoseEarlierInputIsDeletedSaysUntilWhenItsRowsAreIncomplete() {
+        cluster.behavior.inputDeletedThroughMs = 100;
+        long untilMs = 100 + JobSpecs.createSpec("job", 2).computeReadBackMs();
+        assertThat(cluster.submitJob("job", 2).coverage())
+                .singleElement()
+                .returns(untilMs, JobStatus.Coverage::untilMs);
     }
 
     @Test

@@ -132,7 +132,7 @@ class SlowNodeTest {
         SimulatedCluster cluster = startJobWithBacklog();
         long leaderEpochSum = sumLeaderEpochs(cluster);
         cluster.logNodes.get("log-1").stalledMs = 120;
-        cluster.waitUntil(() -> cluster.getJob("job").committedEpoch() >= cluster.behavior.lastBacklogEpoch, 20);
+        cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() >= 2 * cluster.behavior.backlogEndMs, 20);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
         cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() == 0, 4);
     }
@@ -146,7 +146,7 @@ class SlowNodeTest {
 
     private static SimulatedCluster startJobWithBacklog() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 4);
-        cluster.behavior.lastBacklogEpoch = 300;
+        cluster.behavior.backlogEndMs = 15_000;
         cluster.submitJob("job", 3);
         cluster.runForMs(3_000);
         return cluster;

@@ -3,7 +3,6 @@ package dev.gangway.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
-import dev.gangway.coordinator.fixtures.WorkerBehavior;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -49,8 +48,8 @@ class WorkerFailureTest {
         });
         Deployment deployment = cluster.checker.getLastDeployment("job");
         assertThat(deployment.base().checkpoints()).hasSize(SimulatedCluster.INPUT_PARTITION_COUNT);
-        assertThat(deployment.base().watermark())
-                .isEqualTo(deployment.base().epoch() * WorkerBehavior.WATERMARK_STEP_MS);
+        assertThat(deployment.base().checkpoints())
+                .allMatch(checkpoint -> checkpoint.offset() == deployment.base().watermark());
     }
 
     @Test

@@ -71,7 +71,7 @@ class ClockAndEventsTest {
         cluster.runForMs(10_000);
         long startOffset =
                 cluster.getOffsetRange(FakeCoordinator.INPUT_TOPIC, 1).startOffset();
-        LogRequest request = LogCluster.createFetch(1, startOffset, 0, 1_000);
+        LogRequest request = cluster.createFetch(1, startOffset, 0, 1_000);
         assertThat(cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response())
                 .isInstanceOfSatisfying(
                         LogResponse.Input.class,

@@ -157,7 +157,7 @@ class DamageTest {
         awaitWait(Wait.SEALED_SEGMENTS);
 
         // Partition 1 has no batches, so only the segment's events concern its reader.
-        var answer = cluster.sendRequest(1, LogCluster.createFetch(1, 0, 0, 1_000), Unpooled.EMPTY_BUFFER);
+        var answer = cluster.sendRequest(1, cluster.createFetch(1, 0, 0, 1_000), Unpooled.EMPTY_BUFFER);
 
         assertThat(answer.response()).isNotInstanceOf(LogResponse.Input.class);
     }

@@ -10,6 +10,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
@@ -85,7 +86,7 @@ public final class LogBenchmark {
                             () -> System.out.println(
                                     "leader epoch: " + coordinator.getShard(1).leaderEpoch()));
             client.loop().scheduleTask(startNs - System.nanoTime(), () -> {
-                startAppends(client, new Address("127.0.0.1", port + 2), OUTPUT_TOPIC, coordinator);
+                startAppends(client, new Address("127.0.0.1", port + 2), OUTPUT_TOPIC);
                 environments.get(0).loop().executeTask(() -> produceBatches(0, new Load()));
                 environments.get(1).loop().executeTask(() -> produceBatches(1, new Load()));
             });
@@ -151,8 +152,8 @@ public final class LogBenchmark {
         }
     }
 
-    /** The request id is the send time. An epoch is committed once an append of the next one is acknowledged. */
-    private void startAppends(Environment client, Address leader, int topicId, FakeCoordinator coordinator) {
+    /** The request id is the send time.  */
+    private void startAppends(Environment client, Address leader, int topicId) {
         Load load = new Load();
         Connection connection = client.network().connect(leader, new Connection.Listener() {
             @Override
@@ -161,10 +162,6 @@ public final class LogBenchmark {
                     load.acknowledgedCount++;
                     if (appended.requestId() > measureNs) {
                         appendLatenciesNs.add(System.nanoTime() - appended.requestId());
-                    }
-                    if (findEpoch(appended.requestId()) - 1
-                            > coordinator.getCommit().committedEpoch()) {
-                        coordinator.commitEpoch(findEpoch(appended.requestId()) - 1);
                     }
                 }
             }
@@ -179,19 +176,16 @@ public final class LogBenchmark {
         appendBatch(client, connection, topicId, payload, load);
     }
 
-    private long findEpoch(long timeNs) {
-        return 1 + (timeNs - startNs) / (25 * MS);
-    }
-
     private void appendBatch(Environment client, Connection connection, int topicId, ByteBuf payload, Load load) {
-        int[] topicIds =
-                IntStream.generate(() -> topicId).limit(BATCHES_PER_APPEND).toArray();
-        int[] partitions =
-                IntStream.range(0, BATCHES_PER_APPEND).map(index -> index % 2).toArray();
         for (long count = load.takeDueCount(2 * batchesPerShardAndNs, BATCHES_PER_APPEND); count > 0; count--) {
             long nowNs = System.nanoTime();
-            LogRequest request = new LogRequest.Append(
-                    nowNs, OUTPUT_SHARD, 1, findEpoch(nowNs), 0, load.nextSequence++, topicIds, partitions);
+            OutputPosition start = OutputPosition.atTime(load.nextSequence++);
+            OutputPosition end = OutputPosition.atTime(load.nextSequence);
+            List<LogRequest.Range> ranges = IntStream.range(0, 2)
+                    .mapToObj(partition -> new LogRequest.Range(
+                            topicId, partition, OutputPosition.MIN, start, end, payload.readableBytes() / 2))
+                    .toList();
+            LogRequest request = new LogRequest.Append(nowNs, OUTPUT_SHARD, 1, ranges);
             connection.sendFrame(LogRequest.CODEC
                     .encodeMessage(client.network().getAllocator(), request, payload.readableBytes())
                     .writeBytes(payload.slice()));

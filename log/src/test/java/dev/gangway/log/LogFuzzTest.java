@@ -94,11 +94,13 @@ class LogFuzzTest {
         ByteBufAllocator allocator = new UnpooledByteBufAllocator(false, true);
         List<ByteBuf> frames = List.of(
                 LogRequest.CODEC
-                        .encodeMessage(allocator, JobWorkload.createAppend(CHANGELOG_TOPIC, 1, 1, 0))
-                        .writeBytes(JobWorkload.createBatch(1, 1, 0)),
-                LogRequest.CODEC.encodeMessage(allocator, LogCluster.createFetch(0, 1, 0, 100)),
+                        .encodeMessage(
+                                allocator,
+                                JobWorkload.createAppend(CHANGELOG_TOPIC, 1, 1, JobWorkload.createBatch(1, 0)))
+                        .writeBytes(JobWorkload.createBatch(1, 0)),
+                LogRequest.CODEC.encodeMessage(allocator, cluster.createFetch(0, 1, 0, 100)),
                 LogRequest.CODEC.encodeMessage(
-                        allocator, new LogRequest.FetchChangelog(1, 4, CHANGELOG_TOPIC, 0, 1, 0, 0, 100)),
+                        allocator, new LogRequest.FetchChangelog(1, 4, CHANGELOG_TOPIC, 0, 0, 0, 100)),
                 LogRequest.CODEC.encodeMessage(
                         allocator, new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0}, 5)),
                 PeerMessage.CODEC.encodeMessage(allocator, new PeerMessage.ReadEntries("cluster", 1, 0)));

@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * <p>Layout: version (1 byte), type (1), attempt (8), sender's member index (2), round (1), hop (1), then:
  *
  * <ul>
- *   <li>{@code DATA}: barrier epoch (8; 0 for none), its watermark (8), and sections of destination member (2), length
+ *   <li>{@code DATA}: the barrier's watermark (8; the smallest long for none), and sections of destination member (2), length
  *       (4) and records. The barrier follows the frame's records.
  *   <li>{@code CREDIT}: the number of bytes that the receiver of the channel has consumed (4).
  * </ul>
@@ -17,7 +17,7 @@ import io.netty.buffer.ByteBuf;
  * A {@code HELLO} frame has only version, type and the sender's address as UTF-8.
  */
 final class FrameHeader {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     static final int HELLO = 0;
     static final int DATA = 1;
@@ -29,12 +29,11 @@ final class FrameHeader {
     static final int ROUND_OFFSET = 12;
     static final int HOP_OFFSET = 13;
     static final int BODY_OFFSET = 14;
-    static final int EPOCH_OFFSET = BODY_OFFSET;
-    static final int WATERMARK_OFFSET = 22;
-    static final int SECTIONS_OFFSET = 30;
+    static final int WATERMARK_OFFSET = BODY_OFFSET;
+    static final int SECTIONS_OFFSET = 22;
     static final int SECTION_HEADER_BYTES = 6;
 
-    static final long NO_BARRIER = 0;
+    static final long NO_BARRIER = Long.MIN_VALUE;
 
     private FrameHeader() {}
 

@@ -13,13 +13,13 @@ final class InboundHop {
     private final int[] consumedBytes;
     private final BarrierMerger barriers;
 
-    InboundHop(ShuffleLinks links, int round, int hop, int[] senders, long baseEpoch) {
+    InboundHop(ShuffleLinks links, int round, int hop, int[] senders, long baseWatermark) {
         this.links = links;
         this.round = round;
         this.hop = hop;
         this.senders = senders;
         consumedBytes = new int[senders.length];
-        barriers = new BarrierMerger(senders, baseEpoch);
+        barriers = new BarrierMerger(senders, baseWatermark);
     }
 
     BarrierMerger getBarriers() {

@@ -67,10 +67,10 @@ final class OutboundHop {
     }
 
     /** Sends the barrier on every channel, behind all earlier records. */
-    void sendBarrier(long epoch, long watermark) {
+    void sendBarrier(long watermark) {
         cancelFlush();
         for (Channel channel : channels) {
-            sealFrame(channel, epoch, watermark);
+            sealFrame(channel, watermark);
         }
     }
 
@@ -110,7 +110,7 @@ final class OutboundHop {
     private void countBufferedBytes(Channel channel, int byteCount) {
         channel.bufferedBytes += byteCount;
         if (channel.bufferedBytes >= FRAME_BYTES) {
-            sealFrame(channel, FrameHeader.NO_BARRIER, 0);
+            sealFrame(channel, FrameHeader.NO_BARRIER);
         } else if (flushTimer == null) {
             flushTimer = links.getLoop().scheduleTask(FLUSH_INTERVAL_PER_PEER_NS * channels.length, this::flushRecords);
         }
@@ -120,7 +120,7 @@ final class OutboundHop {
         flushTimer = null;
         for (Channel channel : channels) {
             if (channel.bufferedBytes > 0) {
-                sealFrame(channel, FrameHeader.NO_BARRIER, 0);
+                sealFrame(channel, FrameHeader.NO_BARRIER);
             }
         }
     }
@@ -132,13 +132,12 @@ final class OutboundHop {
         }
     }
 
-    private void sealFrame(Channel channel, long epoch, long watermark) {
+    private void sealFrame(Channel channel, long watermark) {
         int capacity = FrameHeader.SECTIONS_OFFSET
                 + channel.destinations.size() * FrameHeader.SECTION_HEADER_BYTES
                 + channel.bufferedBytes;
-        ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity)
-                .writeLong(epoch)
-                .writeLong(watermark);
+        ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity).writeLong(watermark);
+
         for (int destination : channel.destinations) {
             buffersByDestination[destination].drainToFrame(frame, destination);
         }

@@ -8,9 +8,9 @@ import java.util.Arrays;
 /**
  * One member's end of an attempt's keyed push shuffle. Each round has its own channels, so no round blocks another.
  *
- * <p>Records are delivered as they arrive, whatever their epoch; receivers hold them until a watermark releases them.
- * So barriers need no alignment. A barrier only says that all records of its epoch, from all members, have been
- * delivered.
+ * <p>Records are delivered as they arrive; receivers hold them until a watermark releases them. So barriers need no
+ * alignment. A barrier only says that all records below its watermark, from all members, have been delivered. Members
+ * may send and see different watermarks.
  */
 public final class Shuffle {
     private final ShuffleTransport transport;
@@ -27,8 +27,8 @@ public final class Shuffle {
         /** {@code record} is valid only during the call. */
         void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length);
 
-        /** Every member has ended {@code epoch} in {@code round}; {@code watermark} is the minimum of theirs. */
-        void onBarrier(int round, long epoch, long watermark);
+        /** The minimum over all members' newest barriers in {@code round} has advanced to {@code watermark}. */
+        void onBarrier(int round, long watermark);
 
         /** A round may have become writable. */
         void onCredit();
@@ -61,10 +61,10 @@ public final class Shuffle {
     }
 
     /**
-     * Ends {@code epoch} in {@code round}. No later record of this member has an effective time below the watermark.
+     * No later record of this member has an effective time below {@code watermark}, which must increase.
      */
-    public void sendBarrier(int round, long epoch, long watermark) {
-        rounds[round].sendBarrier(epoch, watermark);
+    public void sendBarrier(int round, long watermark) {
+        rounds[round].sendBarrier(watermark);
     }
 
     /** False while the sender of {@code round} must produce no more records. */
@@ -73,23 +73,23 @@ public final class Shuffle {
     }
 
     /**
-     * The other members whose barrier or credit this member needs for {@code epoch}, in the earliest incomplete round.
+     * The other members whose barrier or credit this member needs to pass {@code watermark}, in the earliest incomplete round.
      */
-    public int[] listAwaitedMembers(long epoch) {
+    public int[] listAwaitedMembers(long watermark) {
         for (ShuffleRound round : rounds) {
-            if (!round.hasBarrier(epoch)) {
-                return round.listAwaitedMembers(epoch);
+            if (!round.hasBarrierAbove(watermark)) {
+                return round.listAwaitedMembers(watermark);
             }
         }
         return new int[0];
     }
 
-    /** The hops of all rounds that precede the earliest one in which this member lacks a barrier of {@code epoch}. */
-    public int countCompleteHops(long epoch) {
+    /** The hops of all rounds that precede the earliest one in which this member lacks a barrier above {@code watermark}. */
+    public int countCompleteHops(long watermark) {
         int hopCount = 0;
         for (ShuffleRound round : rounds) {
-            hopCount += round.countCompleteHops(epoch);
-            if (!round.hasBarrier(epoch)) {
+            hopCount += round.countCompleteHops(watermark);
+            if (!round.hasBarrierAbove(watermark)) {
                 break;
             }
         }

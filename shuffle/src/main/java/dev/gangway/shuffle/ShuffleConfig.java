@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param addresses of each member
  * @param roundCount the number of chained all-to-all exchanges
- * @param baseEpoch the first barrier has the next epoch
+ * @param baseWatermark the first barrier is above it
  * @param memoryBytes for the frames that a member has in flight or queued
  */
 public record ShuffleConfig(
@@ -17,7 +17,7 @@ public record ShuffleConfig(
         List<Address> addresses,
         Cells cells,
         int roundCount,
-        long baseEpoch,
+        long baseWatermark,
         long memoryBytes) {
     /** The window of one channel. Half of the memory is in flight and half is queued. */
     int computeCreditBytes() {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * One member's part in one all-to-all exchange. A record takes up to three hops: to its cell's relay, to the relay of
  * its destination's cell, and to its destination. It skips each hop that would begin and end at the same member. A
- * barrier takes all three, and enters a hop when every sender of the previous one has ended the epoch.
+ * barrier takes all three, and enters a hop when the minimum over the senders of the previous one advances.
  *
  * <p>Deadlock freedom: the last hop consumes every frame at once, and a relay withholds a hop's credit only while a
  * later hop is over budget. Every wait therefore ends at a member that does not wait.
@@ -47,7 +47,7 @@ final class ShuffleRound {
                 ? new int[][] {cells.listCellMembers(self), cells.listRelays(round), {self}}
                 : new int[][] {{self}, {}, {relay}};
         for (int hop = 0; hop < HOP_COUNT; hop++) {
-            inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseEpoch());
+            inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseWatermark());
         }
         outbound[GATHER_HOP] = new OutboundHop(links, round, GATHER_HOP, listDestinations(GATHER_HOP), member -> relay);
         outbound[EXCHANGE_HOP] = new OutboundHop(
@@ -69,23 +69,23 @@ final class ShuffleRound {
         }
     }
 
-    void sendBarrier(long epoch, long watermark) {
-        forwardBarrier(GATHER_HOP, epoch, watermark);
+    void sendBarrier(long watermark) {
+        forwardBarrier(GATHER_HOP, watermark);
     }
 
     boolean isWritable() {
         return isWritableFrom(GATHER_HOP);
     }
 
-    /** Whether this member has received the barrier of {@code epoch} from every member. */
-    boolean hasBarrier(long epoch) {
-        return inbound[SCATTER_HOP].getBarriers().isComplete(epoch);
+    /** Whether this member has received a barrier above {@code watermark} from every member. */
+    boolean hasBarrierAbove(long watermark) {
+        return inbound[SCATTER_HOP].getBarriers().getWatermark() > watermark;
     }
 
-    /** The other members that owe credit, or the barrier of {@code epoch} in the earliest incomplete hop. */
-    int[] listAwaitedMembers(long epoch) {
+    /** The other members that owe credit, or a barrier above {@code watermark} in the earliest incomplete hop. */
+    int[] listAwaitedMembers(long watermark) {
         IntStream missingSenders = Arrays.stream(inbound)
-                .map(hop -> hop.getBarriers().listMissingSenders(epoch))
+                .map(hop -> hop.getBarriers().listMissingSenders(watermark))
                 .filter(senders -> senders.length > 0)
                 .limit(1)
                 .flatMapToInt(Arrays::stream);
@@ -95,9 +95,9 @@ final class ShuffleRound {
                 .toArray();
     }
 
-    int countCompleteHops(long epoch) {
+    int countCompleteHops(long watermark) {
         return (int) Arrays.stream(inbound)
-                .takeWhile(hop -> hop.getBarriers().isComplete(epoch))
+                .takeWhile(hop -> hop.getBarriers().getWatermark() > watermark)
                 .count();
     }
 
@@ -120,9 +120,9 @@ final class ShuffleRound {
         while (frame.isReadable()) {
             receiveSection(hop, frame);
         }
-        long epoch = frame.getLong(FrameHeader.EPOCH_OFFSET);
-        if (epoch != FrameHeader.NO_BARRIER) {
-            receiveBarrier(hop, senderPosition, epoch, frame.getLong(FrameHeader.WATERMARK_OFFSET));
+        long watermark = frame.getLong(FrameHeader.WATERMARK_OFFSET);
+        if (watermark != FrameHeader.NO_BARRIER) {
+            receiveBarrier(hop, senderPosition, watermark);
         }
         if (isWritableFrom(hop + 1)) {
             inbound[hop].returnCredit(senderPosition);
@@ -149,22 +149,22 @@ final class ShuffleRound {
         }
     }
 
-    private void forwardBarrier(int hop, long epoch, long watermark) {
-        outbound[hop].sendBarrier(epoch, watermark);
+    private void forwardBarrier(int hop, long watermark) {
+        outbound[hop].sendBarrier(watermark);
         if (inbound[hop].hasSender(self)) {
-            receiveBarrier(hop, inbound[hop].findSenderPosition(self), epoch, watermark);
+            receiveBarrier(hop, inbound[hop].findSenderPosition(self), watermark);
         }
     }
 
-    private void receiveBarrier(int hop, int senderPosition, long epoch, long watermark) {
+    private void receiveBarrier(int hop, int senderPosition, long watermark) {
         BarrierMerger barriers = inbound[hop].getBarriers();
-        if (!barriers.addBarrier(senderPosition, epoch, watermark)) {
+        if (!barriers.addBarrier(senderPosition, watermark)) {
             return;
         }
         if (hop == SCATTER_HOP) {
-            receiver.onBarrier(round, epoch, barriers.getWatermark());
+            receiver.onBarrier(round, barriers.getWatermark());
         } else {
-            forwardBarrier(hop + 1, epoch, barriers.getWatermark());
+            forwardBarrier(hop + 1, barriers.getWatermark());
         }
     }
 

@@ -40,20 +40,20 @@ final class ShuffleTest {
                     sender.shuffle.sendRecord(0, destination, 255, 4095, record, 0, record.length);
                     expectedCounts[destination][epoch]++;
                 }
-                sender.shuffle.sendBarrier(0, epoch, 100L * epoch + sender.index);
+                sender.shuffle.sendBarrier(0, 100L * epoch + sender.index);
             }
         }
         simulator.runFor(SETTLE_TIME);
 
         for (Member member : members) {
-            assertThat(member.watermarks).containsExactly(100L, 200L, 300L);
+            assertThat(member.watermarks).isSorted().doesNotHaveDuplicates().endsWith(300L);
             assertThat(member.countsAtBarrier).containsExactly(expectedCounts[member.index]);
             assertThat(member.countsByEpoch).containsExactly(expectedCounts[member.index]);
         }
     }
 
     @Test
-    void pushesRecordsOverAllHopsWhileTheEpochIsOpen() {
+    void pushesRecordsOverAllHopsBeforeAnyBarrier() {
         startMembers(4, 2);
 
         members.get(1).shuffle.sendRecord(0, 3, 255, 4095, new byte[] {1}, 0, 1);
@@ -91,10 +91,10 @@ final class ShuffleTest {
     @Test
     void namesTheMemberWhoseBarrierIsMissingAndReportsItsDeath() {
         startMembers(3, 1);
-        members.get(0).shuffle.sendBarrier(0, 1, 0);
-        members.get(1).shuffle.sendBarrier(0, 1, 0);
+        members.get(0).shuffle.sendBarrier(0, 1);
+        members.get(1).shuffle.sendBarrier(0, 1);
         simulator.runFor(SETTLE_TIME);
-        assertThat(members.get(0).shuffle.listAwaitedMembers(1)).containsExactly(2);
+        assertThat(members.get(0).shuffle.listAwaitedMembers(0)).containsExactly(2);
 
         simulator.getHost("worker-2").killProcess();
         simulator.runFor(SETTLE_TIME);
@@ -105,11 +105,11 @@ final class ShuffleTest {
     @Test
     void namesAChainOfRelaysThatEndsAtTheMemberWithoutABarrier() {
         startMembers(4, 2);
-        members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, 1, 0));
+        members.subList(0, 3).forEach(member -> member.shuffle.sendBarrier(0, 1));
         simulator.runFor(SETTLE_TIME);
 
         assertThat(members)
-                .extracting(member -> member.shuffle.listAwaitedMembers(1))
+                .extracting(member -> member.shuffle.listAwaitedMembers(0))
                 .containsExactly(new int[] {2}, new int[] {0}, new int[] {3}, new int[0]);
     }
 
@@ -130,7 +130,9 @@ final class ShuffleTest {
                     closeCount[0]++;
                 }
             });
-            byte[] garbage = new byte[random.nextInt(64)];
+            // Any 8 bytes are a valid barrier.
+            int length = random.nextInt(63);
+            byte[] garbage = new byte[length < Long.BYTES ? length : length + 1];
             random.nextBytes(garbage);
             connection.sendFrame(Unpooled.buffer()
                     .writeByte(FrameHeader.VERSION)
@@ -140,7 +142,7 @@ final class ShuffleTest {
                     .writeBytes(garbage));
         }
         simulator.runFor(SETTLE_TIME);
-        members.forEach(member -> member.shuffle.sendBarrier(0, 1, 5));
+        members.forEach(member -> member.shuffle.sendBarrier(0, 5));
         simulator.runFor(SETTLE_TIME);
 
         assertThat(closeCount[0]).isEqualTo(500);
@@ -186,8 +188,12 @@ final class ShuffleTest {
         }
 
         @Override
-        public void onBarrier(int round, long epoch, long watermark) {
-            countsAtBarrier[(int) epoch] = countsByEpoch[(int) epoch];
+        public void onBarrier(int round, long watermark) {
+            for (int epoch = watermarks.isEmpty() ? 1 : (int) (watermarks.get(watermarks.size() - 1) / 100) + 1;
+                    epoch <= watermark / 100;
+                    epoch++) {
+                countsAtBarrier[epoch] = countsByEpoch[epoch];
+            }
             watermarks.add(watermark);
         }
 

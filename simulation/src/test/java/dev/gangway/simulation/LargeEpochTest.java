@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** At 10 ms, epoch numbers pass 2^31 after 8 months and 2^32 after 16. Every row must verify across each boundary. */
+/** Epoch numbers pass 2^31 after about three years. Every row must verify across each boundary. */
 class LargeEpochTest {
     private static final String JOB_NAME = "first";
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -31,7 +31,6 @@ class LargeEpochTest {
         assertThat(job.committedEpoch()).isGreaterThan(boundary);
     }
 
-    /** The suspension fences the job's shards, so the jump commits no batch. */
     private static void jumpToEpoch(SimulatedCluster cluster, long epoch) {
         new AdminSession(cluster, "age")
                 .awaitResult(

@@ -118,6 +118,13 @@ final class DataLoop {
         });
     }
 
+    void advancePreload(CoordinatorMessage.AdvancePreload message) {
+        JobHost host = hostsByJobId.get(message.jobId());
+        if (host != null) {
+            host.advancePreload(message.watermark());
+        }
+    }
+
     /** Does nothing on a loop that has run tasks. */
     void warmUp(Deployment deployment) {
         if (!hasRunTasks) {
@@ -158,7 +165,7 @@ final class DataLoop {
         }
     }
 
-    /** Drops copies first. If owned state alone is too large, the largest job fails and keeps its changelog. */
+    /** Drops copies first. If owned state alone is too large, a fill or else the largest job fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
         for (JobHost host : hostsByJobId.values()) {
@@ -175,7 +182,8 @@ final class DataLoop {
         if (usedBytes > services.memoryLimitBytes() && !hostsByJobId.isEmpty()) {
             long jobId = Collections.max(
                             hostsByJobId.entrySet(),
-                            Comparator.comparingLong(entry -> entry.getValue().getMemoryBytes()))
+                            Map.Entry.comparingByValue(
+                                    Comparator.comparing(JobHost::runsFill).thenComparingLong(JobHost::getMemoryBytes)))
                     .getKey();
             runOnMember(
                     jobId,

@@ -27,12 +27,10 @@ final class HeldAttempt {
         return unsettledReports;
     }
 
+    /** The coordinator repeats its request for an epoch instead. */
     void addReport(NodeMessage report) {
-        unsettledReports.add(report);
-    }
-
-    void settleEpochs(long committedEpoch) {
-        unsettledReports.removeIf(
-                report -> report instanceof NodeMessage.EpochPrepared prepared && prepared.epoch() <= committedEpoch);
+        if (!(report instanceof NodeMessage.EpochPrepared)) {
+            unsettledReports.add(report);
+        }
     }
 }

@@ -63,6 +63,12 @@ final class JobHost {
         }
     }
 
+    void advancePreload(long watermark) {
+        if (preload != null) {
+            preload.advanceWatermark(watermark);
+        }
+    }
+
     /**
      * Frees one standby copy, of the last stage first: only missing ids stall the whole group. False if there is none.
      */
@@ -102,6 +108,10 @@ final class JobHost {
     /** Frees the state, after {@link #close}. */
     void dropState() {
         state.close();
+    }
+
+    boolean runsFill() {
+        return member != null && member.getDeployment().bounds().fill();
     }
 
     long getMemoryBytes() {

@@ -22,6 +22,7 @@ final class Preload implements CopyFollower.Policy {
     private final Runnable completionListener;
     private final CopyFollower follower;
     private final boolean sharesLoop;
+    private long committedWatermark;
     private int passCount;
 
     /** {@code ids} is not empty. {@code completionListener} runs once, when the move need not wait any longer. */
@@ -35,6 +36,7 @@ final class Preload implements CopyFollower.Policy {
         this.store = store;
         this.sharesLoop = sharesLoop;
         this.deployment = deployment;
+        committedWatermark = deployment.base().watermark();
         this.completionListener = completionListener;
         follower = new CopyFollower(services.loop(), services.log(), store, deployment, ids, this);
         follower.start();
@@ -48,6 +50,15 @@ final class Preload implements CopyFollower.Policy {
     @Override
     public long getMaxStoredBytes(KeyGroupId id) {
         return 0;
+    }
+
+    @Override
+    public long getCommittedWatermark() {
+        return committedWatermark;
+    }
+
+    void advanceWatermark(long watermark) {
+        committedWatermark = Math.max(committedWatermark, watermark);
     }
 
     @Override

@@ -26,7 +26,7 @@ final class ProgressProbe {
                     .map(member -> new NodeMessage.MemberProgress(
                             member.attempt(),
                             member.memberIndex(),
-                            member.epoch(),
+                            member.durableWatermark(),
                             stalledMs,
                             List.of(),
                             member.shuffleStep(),

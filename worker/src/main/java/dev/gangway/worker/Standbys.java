@@ -96,6 +96,11 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
+    public long getCommittedWatermark() {
+        return member.getCommittedWatermark();
+    }
+
+    @Override
     public boolean sharesLoop() {
         return true;
     }

@@ -103,11 +103,11 @@ public final class Worker implements CoordinatorSession.Listener {
 
     @Override
     public void onMessage(CoordinatorMessage message) {
-        if (message instanceof CoordinatorMessage.CloseEpoch close) {
-            findAttempt(close.attempt()).ifPresent(held -> {
-                held.settleEpochs(close.committedEpoch());
-                runOnMembers(held, member -> member.closeEpoch(close.epoch(), close.committedEpoch()));
-            });
+        if (message instanceof CoordinatorMessage.PrepareEpoch request) {
+            findAttempt(request.attempt())
+                    .ifPresent(held -> runOnMembers(held, member -> member.prepareEpoch(request)));
+        } else if (message instanceof CoordinatorMessage.AdvancePreload advance) {
+            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.advancePreload(advance)));
         } else if (message instanceof CoordinatorMessage.Topology topology) {
             clusterId = topology.topology().clusterId();
             topologyVersion = Math.max(topologyVersion, topology.topology().version());
@@ -217,8 +217,7 @@ public final class Worker implements CoordinatorSession.Listener {
 
     private static boolean hasRealInput(NodeMessage.MemberProgress progress) {
         MemberMetrics metrics = progress.metrics();
-        return metrics != null
-                && metrics.onTimeCount() + metrics.lateCount() + metrics.retainedIdCount() > MAX_WARM_UP_INPUT_RECORDS;
+        return metrics != null && metrics.recordCount() + metrics.retainedIdCount() > MAX_WARM_UP_INPUT_RECORDS;
     }
 
     private void stopWarmUp() {

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.shard.ShardPlacer;
 import dev.gangway.coordinator.topic.OutputSchemas;
 import dev.gangway.coordinator.topic.TopicOperations;
@@ -34,7 +35,7 @@ final class JobDefinitions {
         this.shards = shards;
     }
 
-    static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec) {
+    static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long timeMs) {
         Topic input = transaction.getMetadata().findTopic(spec.source().topic());
         if (input == null || input.info().kind() != TopicKind.INPUT) {
             throw new AdminException(
@@ -53,7 +54,10 @@ final class JobDefinitions {
         if (spec.deduplicate() != null) {
             stages.add(factory.createDeduplicateStage(spec.deduplicate()));
         }
-        spec.windows().forEach(window -> stages.add(factory.createWindowStage(window, Watermarks.MIN)));
+        long startMs = findStartMs(spec.source(), timeMs);
+        spec.windows()
+                .forEach(window -> stages.add(factory.createWindowStage(
+                        window, factory.createCountTopic(window), window.findWindowStart(startMs))));
         return new JobDefinition(
                 spec,
                 input.info().id(),
@@ -62,7 +66,17 @@ final class JobDefinitions {
                 List.copyOf(stages),
                 findLastStageId(spec, 0),
                 factory.shards.outputShardIds(),
-                factory.shards.changelogShardIds());
+                factory.shards.changelogShardIds(),
+                startMs,
+                0,
+                List.of());
+    }
+
+    /** {@code latest} is the watermark at the submission, so that every later record has its rows. */
+    private static long findStartMs(JobSpec.Source source, long timeMs) {
+        return source.startFromMs() == JobSpec.Source.LATEST
+                ? timeMs - source.maxOutOfOrdernessMs()
+                : Math.max(Watermarks.MIN, source.startFromMs());
     }
 
     /** {@code spec} comes from {@link JobUpdates#mergeUpdate}. The output topic of a removed stage stays. */
@@ -74,16 +88,21 @@ final class JobDefinitions {
         if (spec.deduplicate() != null) {
             stages.add(requireNonNull(old.findStage(JobSpec.DEDUPLICATE_STAGE_ID)));
         }
+        List<JobDefinition.RemovedStage> removedStages = new ArrayList<>(old.removedStages());
+        removedStages.removeIf(removed -> transaction.getMetadata().findTopic(removed.outputTopicId()) == null);
         for (JobSpec.Window window : spec.windows()) {
             JobDefinition.Stage stage = old.findStage(window.stageId());
-            stages.add(
-                    stage != null
-                            ? stage
-                            : factory.createWindowStage(window, job.committed().watermark()));
+            stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
         }
-        old.stages().stream()
-                .filter(stage -> !stages.contains(stage))
-                .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+        for (JobDefinition.Stage stage : old.stages()) {
+            if (!stages.contains(stage)) {
+                removedStages.add(describeRemovedStage(job, stage));
+                if (job.fence().pendingSwitch() == null
+                        || job.findRunningDefinition().findStage(stage.stageId()) == null) {
+                    transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId()));
+                }
+            }
+        }
         return new JobDefinition(
                 spec,
                 old.inputTopicId(),
@@ -92,7 +111,51 @@ final class JobDefinitions {
                 List.copyOf(stages),
                 findLastStageId(spec, old.lastStageId()),
                 old.outputShardIds(),
-                old.changelogShardIds());
+                old.changelogShardIds(),
+                old.startMs(),
+                0,
+                List.copyOf(removedStages));
+    }
+
+    /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */
+    private static JobDefinition.RemovedStage describeRemovedStage(Job job, JobDefinition.Stage stage) {
+        JobSpec.Window window = job.definition().findWindow(stage.stageId());
+        long missingFrom = window.findWindowStart(job.findEmittedWatermark());
+        if (stage.historyStart() != JobDefinition.Stage.NEXT_SWITCH) {
+            missingFrom = stage.filling() ? stage.historyStart() : Math.max(missingFrom, stage.historyStart());
+        }
+        return new JobDefinition.RemovedStage(window, stage.outputTopicId(), missingFrom);
+    }
+
+    /**
+     * A stage that an earlier update removed continues in its topic, and leaves {@code removedStages}. A backfill has no
+     * fill, because a second reader would not end at the same offsets.
+     */
+    private JobDefinition.Stage addWindowStage(
+            Job job, JobSpec.Window window, List<JobDefinition.RemovedStage> removedStages) {
+        JobDefinition.RemovedStage removed = removedStages.stream()
+                .filter(candidate -> candidate.window().outputTopic().equals(window.outputTopic()))
+                .findFirst()
+                .orElse(null);
+        JobDefinition.Stage stage;
+        if (removed == null) {
+            long startMs =
+                    Math.max(job.committed().watermark(), job.definition().startMs());
+            stage = createWindowStage(window, createCountTopic(window), window.findWindowStart(startMs));
+        } else {
+            JobUpdates.requireEqualWindow(
+                    "the stage that wrote " + window.outputTopic() + " had another definition, and its ",
+                    removed.window(),
+                    window);
+            removedStages.remove(removed);
+            stage = createWindowStage(window, removed.outputTopicId(), removed.historyStart());
+        }
+        if (!JobSwitches.hasStarted(job)) {
+            return stage;
+        }
+        return spec.source().mode() == JobSpec.Mode.LIVE
+                ? stage.replaceHistory(stage.historyStart(), true)
+                : stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false);
     }
 
     private static int findLastStageId(JobSpec spec, int earlierStageId) {
@@ -106,16 +169,22 @@ final class JobDefinitions {
                 output == null ? Deployment.NO_TOPIC : createOutputTopic(output, OutputSchemas.getInputSchema(spec)),
                 createChangelog(JobSpec.DEDUPLICATE_STAGE_ID),
                 Watermarks.MIN,
-                deduplicate.retentionMs());
+                deduplicate.retentionMs(),
+                false);
     }
 
-    private JobDefinition.Stage createWindowStage(JobSpec.Window window, long historyStart) {
+    private JobDefinition.Stage createWindowStage(JobSpec.Window window, int outputTopicId, long historyStart) {
         return new JobDefinition.Stage(
                 window.stageId(),
-                createOutputTopic(window.outputTopic(), OutputSchemas.buildCountSchema(spec, window)),
+                outputTopicId,
                 createChangelog(window.stageId()),
                 historyStart,
-                window.findLargestSizeMs() + window.slideMs());
+                window.findLargestSizeMs() + window.slideMs(),
+                false);
+    }
+
+    private int createCountTopic(JobSpec.Window window) {
+        return createOutputTopic(window.outputTopic(), OutputSchemas.buildCountSchema(spec, window));
     }
 
     static void requireUnusedTopicName(Transaction transaction, long jobId, String name) {

@@ -13,6 +13,8 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.placement.WorkerSlots;
+import dev.gangway.coordinator.scheduling.Fills;
+import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
@@ -24,6 +26,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the commands that change a job, and adds them to a transaction. A refusal is an {@link AdminException}. */
@@ -60,7 +63,7 @@ final class JobOperations {
         Topic input = metadata.findTopic(spec.source().topic());
         JobDefinition definition;
         try {
-            definition = JobDefinitions.defineJob(transaction, jobId, spec);
+            definition = JobDefinitions.defineJob(transaction, jobId, spec, clock.getWallClockMs());
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 // A refusal must not wait for log nodes.
@@ -71,6 +74,7 @@ final class JobOperations {
         }
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
         transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
+        transaction.addChange(new Change.FenceJob(jobId, null));
         scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
         transaction.addChange(
                 new Change.PutSubmission(new Submission(jobId, request, input != null && input.schema() == null)));
@@ -83,13 +87,19 @@ final class JobOperations {
         if (spec.equals(job.spec())) {
             return;
         }
-        JobDefinition definition = JobDefinitions.redefineJob(transaction, job, spec);
+        if (!Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
+            Fills.deleteFill(transaction, job.id());
+            if (JobSwitches.hasStarted(job)) {
+                JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
+            }
+        }
+        JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);
         if (job.needsSlots()) {
             requireCompleteMembership();
             requireSlotsForUpdate(metadata, job, spec);
         }
         transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
-        if (job.needsSlots()) {
+        if (job.needsSlots() && metadata.getJob(job.id()).fence().pendingSwitch() == null) {
             scheduler.deployJob(
                     transaction,
                     job.id(),
@@ -111,14 +121,14 @@ final class JobOperations {
     void suspendJob(Transaction transaction, String name) {
         Job job = requireUnendedJob(transaction.getMetadata(), name);
         if (job.state() != JobState.SUSPENDED) {
-            JobTransitions.stopJob(transaction, job, JobState.SUSPENDED, "suspended by the operator");
+            JobTransitions.requestStop(transaction, job, JobState.SUSPENDED, clock.getWallClockMs());
         }
     }
 
     void cancelJob(Transaction transaction, String name) {
         if (requireJob(transaction.getMetadata(), name).state() != JobState.CANCELED) {
             Job job = requireUnendedJob(transaction.getMetadata(), name);
-            JobTransitions.stopJob(transaction, job, JobState.CANCELED, "canceled by the operator");
+            JobTransitions.requestStop(transaction, job, JobState.CANCELED, clock.getWallClockMs());
         }
     }
 

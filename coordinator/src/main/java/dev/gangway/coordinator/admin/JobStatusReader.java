@@ -6,6 +6,7 @@ import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
@@ -20,11 +21,13 @@ import java.util.function.ToLongFunction;
 
 /** Describes jobs, from the committed metadata and their executions. */
 final class JobStatusReader {
+    private final MetadataStore store;
     private final JobExecutor executor;
     private final MovePlanner movePlanner;
     private final LogWitnesses witnesses;
 
-    JobStatusReader(JobExecutor executor, MovePlanner movePlanner, LogWitnesses witnesses) {
+    JobStatusReader(MetadataStore store, JobExecutor executor, MovePlanner movePlanner, LogWitnesses witnesses) {
+        this.store = store;
         this.witnesses = witnesses;
         this.executor = executor;
         this.movePlanner = movePlanner;
@@ -38,7 +41,10 @@ final class JobStatusReader {
         Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
         boolean failing = rollback != null || (execution != null && execution.findError() != null);
         boolean started = execution != null && !failing && execution.getDriver().isStarted();
-        JobSpec spec = job.spec();
+        // During a switch, the tasks may still be those of the previous definition.
+        JobSpec spec = group == null || group.hasStages(job.definition())
+                ? job.spec()
+                : job.findRunningDefinition().spec();
         return new JobStatus(
                 spec.name(),
                 failing ? JobState.RECOVERING : job.state(),
@@ -54,6 +60,10 @@ final class JobStatusReader {
                 spec.minParallelism(),
                 spec.maxParallelism(),
                 job.submittedAtMs(),
+                job.definition().startMs() == Watermarks.MIN
+                        ? null
+                        : job.definition().startMs(),
+                JobCoverage.describeCoverage(job, store.getCommitted().findFill(job.id())),
                 spec.source().topic(),
                 describeStages(spec, stageId -> metrics == null ? 0 : metrics.countRows(stageId)),
                 group == null
@@ -86,10 +96,10 @@ final class JobStatusReader {
         if (job.state() == JobState.RECOVERING) {
             reasons.add(job.attempt().reason());
         }
-        if (!driver.isStarted()) {
+        if (!driver.isFenced()) {
+            reasons.add("waiting for the fence of its shards");
+        } else if (!driver.isStarted()) {
             reasons.add("waiting for " + driver.getUnpreparedWorkers().size() + " workers to prepare");
-        } else if (!driver.getUnfencedShardIds().isEmpty()) {
-            reasons.add("waiting for the fence of shards " + driver.getUnfencedShardIds());
         }
         if (execution.countRestoringMembers() > 0) {
             reasons.add(execution.countRestoringMembers() + " members are restoring state");

@@ -90,20 +90,13 @@ final class JobUpdates {
                         AdminError.Kind.INVALID,
                         "windows: a job can have " + JobSpec.MAX_STAGE_ID + " stages in its lifetime");
             } else {
-                windows.add(new JobSpec.Window(
-                        lastStageId,
-                        update.keyField(),
-                        update.sizesMs(),
-                        update.countFields(),
-                        update.slideMs(),
-                        update.emit(),
-                        update.outputTopic()));
+                windows.add(update.replaceStageId(lastStageId));
             }
         }
         return List.copyOf(windows);
     }
 
-    private static void requireEqualWindow(String prefix, JobSpec.Window old, JobSpec.Window update) {
+    static void requireEqualWindow(String prefix, JobSpec.Window old, JobSpec.Window update) {
         requireEqual(prefix + "key", old, update, JobSpec.Window::keyField);
         requireEqual(prefix + "sizes", old, update, window -> List.of(window.sizesMs(), window.countFields()));
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);

@@ -6,11 +6,13 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.topic.TopicOperations;
@@ -73,7 +75,7 @@ public final class LeaderAdminService implements AdminService {
         jobOperations = new JobOperations(clock, membership, scheduler);
         nodeOperations = new NodeOperations(membership, coordinators);
         dataLossOperations = new DataLossOperations(clock, membership);
-        jobReader = new JobStatusReader(executor, movePlanner, membership.getWitnesses());
+        jobReader = new JobStatusReader(store, executor, movePlanner, membership.getWitnesses());
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
         clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
     }
@@ -137,8 +139,7 @@ public final class LeaderAdminService implements AdminService {
                 AdminEndpoint.UPDATE_JOB,
                 request,
                 transaction -> jobOperations.updateJob(transaction, request.spec()),
-                () -> Optional.of(describeJob(request.spec().name()))
-                        .filter(job -> job.state() != JobState.RECOVERING));
+                () -> findUpdatedJob(request.spec().name()));
     }
 
     @Override
@@ -147,7 +148,7 @@ public final class LeaderAdminService implements AdminService {
                 AdminEndpoint.CANCEL_JOB,
                 request,
                 transaction -> jobOperations.cancelJob(transaction, request.name()),
-                () -> Optional.of(describeJob(request.name())));
+                () -> findStoppedJob(request.name()));
     }
 
     @Override
@@ -156,7 +157,7 @@ public final class LeaderAdminService implements AdminService {
                 AdminEndpoint.SUSPEND_JOB,
                 request,
                 transaction -> jobOperations.suspendJob(transaction, request.name()),
-                () -> Optional.of(describeJob(request.name())));
+                () -> findStoppedJob(request.name()));
     }
 
     @Override
@@ -381,6 +382,23 @@ public final class LeaderAdminService implements AdminService {
             case WAITING_FOR_SLOTS, SUSPENDED, FAILED, CANCELED ->
                 throw new AdminException(Kind.JOB_FAILED, "job " + name + " is " + job.state() + ": " + job.reason());
         };
+    }
+
+    /** The status must say when an added stage has its first row, which its fill's first commit decides. */
+    private Optional<JobStatus> findUpdatedJob(String name) {
+        Job job = JobOperations.requireJob(store.getCommitted(), name);
+        Job fill = store.getCommitted().findFill(job.id());
+        boolean undecided = job.fence().pendingSwitch() != null
+                || (!job.definition().listFillingStages().isEmpty() && (fill == null || !Fills.hasStarted(fill)));
+        return Optional.of(describeJob(name))
+                .filter(status -> status.state() != JobState.RECOVERING
+                        && !(undecided && job.state().holdsSlots()));
+    }
+
+    private Optional<JobStatus> findStoppedJob(String name) {
+        Fence.Switch pending =
+                JobOperations.requireJob(store.getCommitted(), name).fence().pendingSwitch();
+        return pending != null && pending.stopState() != null ? Optional.empty() : Optional.of(describeJob(name));
     }
 
     private JobStatus describeJob(String name) {

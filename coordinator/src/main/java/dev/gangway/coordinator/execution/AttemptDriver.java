@@ -11,13 +11,11 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.TaskGroup;
-import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
-import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,20 +23,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deploys one attempt and drives its epochs.
+ * Deploys one attempt.
  *
  * <ol>
+ *   <li>Wait until the job's fence is confirmed. After an ordinary restart it already is.
  *   <li>Send {@code Prepare} to every worker. When all have answered, send {@code Start}.
- *   <li>Send {@code CloseEpoch} at the rate of the {@link EpochPacer}, while the number of uncommitted epochs permits.
- *   <li>When every member has reported an epoch, propose its commit at once. The attempt's first commit also waits
- *       until every shard of the job has replicated the attempt's fence.
+ *   <li>Let the {@link EpochCommitter} commit epochs.
  * </ol>
  *
  * <p>A new leader creates a driver for the running attempt. Workers repeat their reports when they register, and the
@@ -50,55 +45,33 @@ public final class AttemptDriver {
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
-    private final ShardHealth health;
-    private final Consumer<Change.CommitEpoch> committer;
-    private final Deployment deployment;
+    private final long fixedIntervalMs;
     private final TaskGroup group;
     private final Map<String, Long> incarnations = new LinkedHashMap<>();
     private final Set<String> unpreparedWorkers = new LinkedHashSet<>();
-    private final Set<Integer> unfencedShardIds = new TreeSet<>();
-    private final EpochCollector collector;
+    private final EpochCommitter committer;
     private final AttemptMetrics metrics;
-    private final EpochPacer pacer;
     private final RestartTimer restartTimer;
-    private long committedEpoch;
-    private long closedEpoch;
-    private long nextCloseNs;
-    private boolean closeOverdue;
-    private boolean committedSinceCheck;
+    private Deployment deployment;
+    private boolean fenced;
+    private boolean hasCommitted;
     private boolean stopped;
 
-    AttemptDriver(
-            LeaderClock clock,
-            MetadataStore store,
-            Membership membership,
-            Job job,
-            long fixedEpochIntervalMs,
-            Consumer<Change.CommitEpoch> committer) {
+    AttemptDriver(LeaderClock clock, MetadataStore store, Membership membership, Job job, long fixedIntervalMs) {
         this.clock = clock;
         this.store = store;
         this.membership = membership;
-        this.committer = committer;
-        health = new ShardHealth(membership);
+        this.fixedIntervalMs = fixedIntervalMs;
         group = requireNonNull(job.findActiveGroup());
-
-        deployment = Deployments.buildDeployment(job, store.getCommitted().getTopologyVersion());
-        pacer = new EpochPacer(
-                deployment.members().stream()
-                        .map(member -> member.address().host())
-                        .toList(),
-                fixedEpochIntervalMs);
+        deployment = Deployments.buildDeployment(store.getCommitted(), job, fixedIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
-        collector = new EpochCollector(job, group.members().size());
-        metrics = new AttemptMetrics(clock, deployment, pacer);
+        metrics = new AttemptMetrics(clock, deployment);
         restartTimer = new RestartTimer(clock, job);
-
-        committedEpoch = job.committed().epoch();
-        closedEpoch = committedEpoch;
-        if (job.state() == JobState.RECOVERING) {
+        hasCommitted = job.state() == JobState.RUNNING;
+        if (!hasCommitted) {
             unpreparedWorkers.addAll(incarnations.keySet());
-            unfencedShardIds.addAll(job.definition().listShardIds());
         }
+        committer = new EpochCommitter(clock, store, this, job);
     }
 
     public long getAttempt() {
@@ -122,14 +95,15 @@ public final class AttemptDriver {
         return Collections.unmodifiableSet(unpreparedWorkers);
     }
 
-    public Set<Integer> getUnfencedShardIds() {
-        return Collections.unmodifiableSet(unfencedShardIds);
+    /** False while the attempt waits for the job's shards to report their fence. */
+    public boolean isFenced() {
+        return fenced;
     }
 
     /** The deployment with the job's last commit as its base. */
     public Deployment buildCurrentDeployment() {
         Metadata metadata = store.getCommitted();
-        return Deployments.buildDeployment(metadata.getJob(deployment.jobId()), metadata.getTopologyVersion());
+        return Deployments.buildDeployment(metadata, metadata.getJob(deployment.jobId()), fixedIntervalMs);
     }
 
     /** Whether this process of the worker has tasks of the attempt. */
@@ -151,13 +125,16 @@ public final class AttemptDriver {
         return incarnations.keySet();
     }
 
-    EpochCollector getCollector() {
-        return collector;
+    long getLastProgressMs() {
+        return committer.getLastProgressMs();
     }
 
-    /** Whether members owe reports, rather than wait for this coordinator. */
-    boolean isWaitingForReports() {
-        return closedEpoch > collector.getCompleteEpoch();
+    boolean hasCommitted() {
+        return hasCommitted;
+    }
+
+    boolean isStopped() {
+        return stopped;
     }
 
     boolean isMember(Session session, int memberIndex) {
@@ -166,10 +143,17 @@ public final class AttemptDriver {
                 && group.members().get(memberIndex).workerId().equals(session.getNodeId());
     }
 
-    void start() {
-        instructWorkers(listSessions());
-        if (isStarted()) {
-            startEpochs();
+    /** Called at first, and after each change of the topology. */
+    void startIfFenced() {
+        Metadata metadata = store.getCommitted();
+        if (!fenced
+                && !stopped
+                && metadata.findFence(metadata.getJob(getJobId())).endWatermark() != null) {
+            fenced = true;
+            deployment = buildCurrentDeployment();
+            restartTimer.recordFenced();
+            committer.start();
+            instructWorkers(listSessions());
         }
     }
 
@@ -179,6 +163,9 @@ public final class AttemptDriver {
 
     /** Sends what the attempt expects of these workers now. */
     void instructWorkers(List<WorkerSession> sessions) {
+        if (!fenced || stopped) {
+            return;
+        }
         for (WorkerSession session : sessions) {
             Map<Long, WorkerSession.HeldAttempt> held = session.getHeldAttempts();
             held.values().removeIf(attempt -> attempt.jobId() == deployment.jobId());
@@ -186,7 +173,7 @@ public final class AttemptDriver {
         }
         if (isStarted()) {
             Session.broadcastMessage(sessions, new CoordinatorMessage.Start(getAttempt()));
-            Session.broadcastMessage(sessions, new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
+            Session.broadcastMessage(sessions, committer.buildRequest());
         } else {
             Session.broadcastMessage(sessions, new CoordinatorMessage.Prepare(deployment));
         }
@@ -195,8 +182,8 @@ public final class AttemptDriver {
     void handlePrepared(Session session) {
         if (unpreparedWorkers.remove(session.getNodeId()) && isStarted() && !stopped) {
             restartTimer.recordPrepared();
-            Session.broadcastMessage(listSessions(), new CoordinatorMessage.Start(getAttempt()));
-            startEpochs();
+            committer.start();
+            instructWorkers(listSessions());
             LOG.info(
                     "Job {} started attempt={} on {} workers",
                     deployment.spec().name(),
@@ -215,48 +202,28 @@ public final class AttemptDriver {
         if (!isMember(session, report.memberIndex())) {
             return "memberIndex=" + report.memberIndex() + " is not on this worker";
         }
-        long completeEpoch = collector.getCompleteEpoch();
-        String violation = collector.addReport(report);
-        if (violation == null) {
-            // A former leader may have closed the epoch.
-            closedEpoch = Math.max(closedEpoch, report.epoch());
-            handlePrepared(session);
+        int partitionCount = deployment.partitionOwners().length;
+        for (SourceCheckpoint checkpoint : report.checkpoints()) {
+            if (checkpoint.partition() < 0 || checkpoint.partition() >= partitionCount) {
+                return "a checkpoint has partition=" + checkpoint.partition() + " of " + partitionCount;
+            }
         }
-        if (collector.getCompleteEpoch() > completeEpoch) {
-            metrics.recordLastReport(report);
-            commitCompleteEpoch();
+        if (report.durableWatermark() < deployment.base().watermark()) {
+            return "durableWatermark=" + report.durableWatermark() + " is below the committed "
+                    + deployment.base().watermark();
         }
-        return violation;
-    }
-
-    /** Called after each report that completes an epoch, and after each heartbeat of a log node. */
-    void commitCompleteEpoch() {
-        if (unfencedShardIds.removeIf(this::isFenced)) {
-            restartTimer.recordFenced();
+        if (!stopped) {
+            committer.handleReport(report);
         }
-        if (!stopped && unfencedShardIds.isEmpty() && collector.hasCommit()) {
-            committer.accept(collector.takeCommit(clock.getWallClockMs()));
-        }
+        return null;
     }
 
     void handleCommit(Job job) {
-        committedEpoch = job.committed().epoch();
-        committedSinceCheck = true;
-        metrics.recordCommit(job);
-        if (closeOverdue) {
-            closeNextEpoch();
-        }
+        hasCommitted = true;
         RestartPhases phases = restartTimer.recordCommit(job);
         if (phases != null) {
             clock.scheduleNs(0, () -> publishPhases(phases));
         }
-    }
-
-    /** Returns whether an epoch was committed since the last call. */
-    boolean resetCommitFlag() {
-        boolean committed = committedSinceCheck;
-        committedSinceCheck = false;
-        return committed;
     }
 
     private void publishPhases(RestartPhases phases) {
@@ -268,39 +235,6 @@ public final class AttemptDriver {
         Job job = store.getProposed().findJob(getJobId());
         if (job != null && job.attempt().number() == getAttempt()) {
             store.proposeChanges(List.of(new Change.RecordRestartPhases(getJobId(), phases)));
-        }
-    }
-
-    private boolean isFenced(int shardId) {
-        ShardReport report = health.findServingReport(store.getCommitted().getShard(shardId));
-        return report != null && report.fencedAttempt() == getAttempt();
-    }
-
-    private void startEpochs() {
-        nextCloseNs = clock.getNanoTime();
-        handleEpochTimer();
-    }
-
-    private void handleEpochTimer() {
-        if (stopped) {
-            return;
-        }
-        closeNextEpoch();
-        long nowNs = clock.getNanoTime();
-        long intervalNs = pacer.getIntervalNs();
-        nextCloseNs += intervalNs;
-        if (nextCloseNs - nowNs < intervalNs / 2) {
-            nextCloseNs = nowNs + intervalNs;
-        }
-        clock.scheduleNs(nextCloseNs - nowNs, this::handleEpochTimer);
-    }
-
-    private void closeNextEpoch() {
-        closeOverdue = closedEpoch - committedEpoch >= CloseEpoch.MAX_UNCOMMITTED_EPOCHS;
-        if (!closeOverdue && !stopped) {
-            closedEpoch++;
-            metrics.recordClose(closedEpoch);
-            Session.broadcastMessage(listSessions(), new CloseEpoch(getAttempt(), closedEpoch, committedEpoch));
         }
     }
 }

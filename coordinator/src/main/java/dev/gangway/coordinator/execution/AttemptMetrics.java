@@ -1,18 +1,21 @@
 package dev.gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.clock.RecentMaximum;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.Watermarks;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Aggregates the measurements of the members of one attempt, and measures its commits. */
 public final class AttemptMetrics {
-    private static final double NS_PER_MS = 1e6;
+    private static final double US_PER_MS = 1e3;
     private static final long RECENT_PERIOD_MS = 10_000;
     private static final long HALF_SECOND_MS = 500;
 
@@ -30,35 +33,35 @@ public final class AttemptMetrics {
 
     private final LeaderClock clock;
     private final Deployment deployment;
-    private final EpochPacer pacer;
-    private final StepLatencies steps = new StepLatencies();
-    private final NavigableMap<Long, Long> reportTimesNs = new TreeMap<>();
-    private final Map<Integer, Sample> samples = new TreeMap<>();
-    private final NavigableMap<Long, Long> closeTimesNs = new TreeMap<>();
-    private final RecentSamples commitLatenciesNs = new RecentSamples();
-    private final RecentSamples outputLatenciesMs = new RecentSamples();
-    private final RecentSamples lastReporters = new RecentSamples();
-    private final RecentMaximum recentCommitLatenciesMs;
-    private final RecentMaximum lastSecondCommitLatenciesMs;
-    private long emittedWatermark = Watermarks.MIN;
 
-    AttemptMetrics(LeaderClock clock, Deployment deployment, EpochPacer pacer) {
-        this.pacer = pacer;
+    private final StepLatencies steps = new StepLatencies();
+
+    private final Map<Integer, Sample> samples = new TreeMap<>();
+
+    private final RecentSamples commitLatenciesUs = new RecentSamples();
+    private final RecentSamples outputLatenciesMs = new RecentSamples();
+    private final RecentSamples slowestMembers = new RecentSamples();
+    private final RecentMaximum recentProgressGapsMs;
+    private final RecentMaximum lastSecondCommitLatenciesMs;
+
+    AttemptMetrics(LeaderClock clock, Deployment deployment) {
+
         this.clock = clock;
         this.deployment = deployment;
-        recentCommitLatenciesMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
+        recentProgressGapsMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
         lastSecondCommitLatenciesMs = new RecentMaximum(clock, HALF_SECOND_MS);
     }
 
     public JobMetrics summarizeMetrics(Job job) {
         long watermark = job.findEmittedWatermark();
+        RecordCounts counts = job.progress().counts();
         return new JobMetrics(
-                sumMetric(MemberMetrics::onTimeCount),
-                sumMetric(MemberMetrics::lateCount),
-                sumMetric(MemberMetrics::expiredCount),
-                sumMetric(MemberMetrics::futureCount),
-                sumMetric(MemberMetrics::malformedCount),
-                sumMetric(MemberMetrics::duplicateCount),
+                counts.valid() - counts.late(),
+                counts.late(),
+                counts.expired(),
+                counts.future(),
+                counts.malformed(),
+                counts.duplicate(),
                 samples.values().stream().mapToDouble(Sample::recordsPerSecond).sum(),
                 sumMetric(MemberMetrics::inputLag),
                 followsWallClock(watermark) ? Math.max(0, clock.getWallClockMs() - watermark) : 0,
@@ -69,8 +72,8 @@ public final class AttemptMetrics {
                         .max()
                         .orElse(0),
                 samples.values().stream().mapToDouble(Sample::busyRatio).max().orElse(0),
-                pacer.getIntervalMs(),
-                commitLatenciesNs.summarizeLatency(NS_PER_MS),
+                deployment.barrierIntervalMs(),
+                commitLatenciesUs.summarizeLatency(US_PER_MS),
                 outputLatenciesMs.summarizeLatency(1),
                 steps.summarizeSteps(),
                 findSlowestWorker(),
@@ -115,8 +118,8 @@ public final class AttemptMetrics {
         return sample == null ? 0 : sample.busyRatio();
     }
 
-    long getRecentMaxCommitLatencyMs() {
-        return recentCommitLatenciesMs.getMaximum();
+    long getRecentMaxProgressGapMs() {
+        return recentProgressGapsMs.getMaximum();
     }
 
     long getLastSecondMaxCommitLatencyMs() {
@@ -137,43 +140,42 @@ public final class AttemptMetrics {
                 new Sample(
                         metrics,
                         nowNs,
-                        (double) (countRecords(metrics) - countRecords(old)) * 1e9 / elapsedNs,
+                        (double) (metrics.recordCount() - old.recordCount()) * 1e9 / elapsedNs,
                         Math.min(1, (double) (metrics.backpressureNs() - old.backpressureNs()) / elapsedNs),
                         Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs)));
     }
 
-    void recordClose(long epoch) {
-        closeTimesNs.put(epoch, clock.getNanoTime());
+    void recordProgressGap(long gapMs) {
+        recentProgressGapsMs.addValue(gapMs);
     }
 
-    void recordLastReport(NodeMessage.EpochPrepared report) {
-        lastReporters.addSample(report.memberIndex());
-        reportTimesNs.put(report.epoch(), clock.getNanoTime());
-        steps.recordReport(report);
-        Long closeTimeNs = closeTimesNs.get(report.epoch());
-        if (closeTimeNs != null && followsWallClock(report.watermark())) {
-            long sinceCloseMs = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - closeTimeNs);
-            steps.recordWatermarkLag(clock.getWallClockMs() - sinceCloseMs - report.watermark());
+    /** Samples the barrier whose rows became durable last. */
+    void recordReports(Collection<NodeMessage.EpochPrepared> reports) {
+        NodeMessage.EpochPrepared slowest = null;
+        long minShuffleUs = Long.MAX_VALUE;
+        long maxProcessingUs = 0;
+        long maxLatencyMs = Long.MIN_VALUE;
+        for (NodeMessage.EpochPrepared report : reports) {
+            BarrierTrace trace = report.slowestBarrier();
+            if (trace != null) {
+                minShuffleUs = Math.min(minShuffleUs, trace.getFirstShuffleUs());
+                maxProcessingUs = Math.max(maxProcessingUs, trace.sumProcessingUs());
+                slowest = trace.computeLatencyMs() > maxLatencyMs ? report : slowest;
+                maxLatencyMs = Math.max(maxLatencyMs, trace.computeLatencyMs());
+            }
         }
-    }
+        if (slowest == null) {
+            return;
+        }
+        long latencyUs = minShuffleUs + maxProcessingUs;
+        commitLatenciesUs.addSample(latencyUs);
 
-    void recordCommit(Job job) {
-        Map<Long, Long> committed = closeTimesNs.headMap(job.committed().epoch(), true);
-        for (long closeTimeNs : committed.values()) {
-            long latencyNs = clock.getNanoTime() - closeTimeNs;
-            commitLatenciesNs.addSample(latencyNs);
-            pacer.recordCommit(latencyNs);
-            recentCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
-            lastSecondCommitLatenciesMs.addValue(TimeUnit.NANOSECONDS.toMillis(latencyNs));
+        lastSecondCommitLatenciesMs.addValue(TimeUnit.MICROSECONDS.toMillis(latencyUs));
+        slowestMembers.addSample(slowest.memberIndex());
+        steps.recordTrace(requireNonNull(slowest.slowestBarrier()), followsWallClock(slowest.watermark()));
+        if (followsWallClock(slowest.watermark())) {
+            outputLatenciesMs.addSample(Math.max(0, maxLatencyMs));
         }
-        committed.clear();
-        Map<Long, Long> reported = reportTimesNs.headMap(job.committed().epoch(), true);
-        reported.values().forEach(reportTimeNs -> steps.recordConsensus(clock.getNanoTime() - reportTimeNs));
-        reported.clear();
-        if (followsWallClock(emittedWatermark)) {
-            outputLatenciesMs.addSample(Math.max(0, clock.getWallClockMs() - emittedWatermark));
-        }
-        emittedWatermark = job.findEmittedWatermark();
     }
 
     private boolean followsWallClock(long watermark) {
@@ -191,7 +193,7 @@ public final class AttemptMetrics {
 
     private @Nullable String findSlowestWorker() {
         VoteCounter votes = new VoteCounter();
-        for (long member : lastReporters.toSortedArray()) {
+        for (long member : slowestMembers.toSortedArray()) {
             votes.addVotes(getWorkerId((int) member), 1);
         }
         return votes.findMostVotedNode();
@@ -203,13 +205,5 @@ public final class AttemptMetrics {
 
     private long sumMetric(ToLongFunction<MemberMetrics> metric) {
         return samples.values().stream().map(Sample::metrics).mapToLong(metric).sum();
-    }
-
-    private static long countRecords(MemberMetrics metrics) {
-        return metrics.onTimeCount()
-                + metrics.lateCount()
-                + metrics.expiredCount()
-                + metrics.futureCount()
-                + metrics.malformedCount();
     }
 }

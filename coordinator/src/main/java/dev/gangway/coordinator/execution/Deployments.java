@@ -2,48 +2,102 @@ package dev.gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Builds what workers are told about an attempt. */
 final class Deployments {
+    /** Each barrier costs every member a round of messages. The interval grows by a step for this many members. */
+    private static final int MEMBERS_PER_STEP = 100;
+    /** Likewise for the members that share the cores of one host. */
+    private static final int HOST_MEMBERS_PER_STEP = 40;
 
     private Deployments() {}
 
-    static Deployment buildDeployment(Job job, long topologyVersion) {
+    /** A {@code fixedIntervalMs} of 0 lets the size of the group decide. */
+    static Deployment buildDeployment(Metadata metadata, Job job, long fixedIntervalMs) {
         TaskGroup group = requireNonNull(job.findActiveGroup());
         List<Deployment.Member> members = new ArrayList<>();
         for (TaskGroup.Member member : group.members()) {
             members.add(new Deployment.Member(
                     member.workerId(), member.loopIndex(), member.address(), group.countTasks(members.size())));
         }
-        List<Deployment.Stage> stages = job.definition().stages().stream()
-                .map(stage -> new Deployment.Stage(
-                        stage.stageId(),
-                        stage.outputTopicId(),
-                        stage.changelogTopicId(),
-                        stage.historyStart(),
-                        listOwners(group, stage.stageId()),
-                        toArray(requireNonNull(group.findStage(stage.stageId())).standbys())))
+        JobDefinition definition = job.findRunningDefinition();
+        List<Deployment.Stage> stages = definition.stages().stream()
+                .filter(stage -> !stage.filling())
+                .map(stage -> buildStage(stage, group))
                 .toList();
+        JobSpec spec = definition.spec();
+        List<JobSpec.Window> windows = spec.windows().stream()
+                .filter(window ->
+                        !requireNonNull(definition.findStage(window.stageId())).filling())
+                .toList();
+        Fence fence = metadata.findFence(job);
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
-                job.spec(),
+                spec.replaceStages(spec.name(), spec.deduplicate(), windows),
                 members,
-                job.definition().inputTopicId(),
-                job.definition().exceptionsTopicId(),
-                listOwners(group, TaskGroup.SOURCE_STAGE_ID),
+                definition.inputTopicId(),
+                definition.exceptionsTopicId(),
+                toArray(requireNonNull(group.findStage(TaskGroup.SOURCE_STAGE_ID))
+                        .owners()),
+                toArray(findFirstKeyedStage(group).owners()),
                 stages,
-                topologyVersion,
+                metadata.getTopologyVersion(),
+                fence.number(),
+                (int) (fixedIntervalMs > 0 ? Watermarks.roundUpToStep(fixedIntervalMs) : chooseIntervalMs(members)),
+                new Deployment.Bounds(
+                        definition.findReadFromMs(),
+                        definition.startMs(),
+                        findEndWatermark(job, fence),
+                        definition.parentId() != 0),
                 job.committed());
     }
 
-    private static int[] listOwners(TaskGroup group, int stageId) {
-        return toArray(requireNonNull(group.findStage(stageId)).owners());
+    /** A fill's stages start only when its first commit has shown how much input is retained. */
+    private static long findEndWatermark(Job job, Fence fence) {
+        if (job.definition().parentId() != 0
+                && !job.definition().listFillingStages().isEmpty()) {
+            return Watermarks.MIN;
+        }
+        return fence.pendingSwitch() == null || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
+    }
+
+    /** A group that was planned during a switch has no tasks for a removed stage. */
+    private static Deployment.Stage buildStage(JobDefinition.Stage stage, TaskGroup group) {
+        TaskGroup.Stage tasks =
+                Objects.requireNonNullElse(group.findStage(stage.stageId()), findFirstKeyedStage(group));
+        return new Deployment.Stage(
+                stage.stageId(),
+                stage.outputTopicId(),
+                stage.changelogTopicId(),
+                stage.historyStart(),
+                toArray(tasks.owners()),
+                toArray(tasks.standbys()));
+    }
+
+    private static TaskGroup.Stage findFirstKeyedStage(TaskGroup group) {
+        return group.stages().get(1);
+    }
+
+    private static int chooseIntervalMs(List<Deployment.Member> members) {
+        long maxHostMemberCount = Collections.max(members.stream()
+                .collect(Collectors.groupingBy(member -> member.address().host(), Collectors.counting()))
+                .values());
+        return Watermarks.STEP_MS
+                * (1 + (int) Math.max(members.size() / MEMBERS_PER_STEP, maxHostMemberCount / HOST_MEMBERS_PER_STEP));
     }
 
     private static int[] toArray(List<Integer> values) {

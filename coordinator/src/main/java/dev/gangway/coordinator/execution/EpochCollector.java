@@ -1,125 +1,103 @@
 package dev.gangway.coordinator.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the members' reports of the epochs of one attempt that have not been proposed for commit. */
+/** Collects the members' answers to one {@code PrepareEpoch}. */
 final class EpochCollector {
-    private static final class OpenEpoch {
-        final BitSet reportedMembers = new BitSet();
-        final List<SourceCheckpoint> checkpoints = new ArrayList<>();
-        final List<EmitPosition> emitPositions = new ArrayList<>();
-        final long watermark;
-
-        OpenEpoch(long watermark) {
-            this.watermark = watermark;
-        }
-    }
-
-    private final Job job;
+    private final long epoch;
+    private final long watermark;
     private final int memberCount;
-    private final NavigableMap<Long, OpenEpoch> openEpochs = new TreeMap<>();
-    private final BitSet checkpointedPartitions = new BitSet();
-    private long proposedEpoch;
-    private long proposedWatermark;
-    private long completeEpoch;
+    private final Map<Integer, EpochPrepared> reportsByMember = new TreeMap<>();
 
-    EpochCollector(Job job, int memberCount) {
-        this.job = job;
+    EpochCollector(long epoch, long watermark, int memberCount) {
+        this.epoch = epoch;
+        this.watermark = watermark;
         this.memberCount = memberCount;
-        proposedEpoch = job.committed().epoch();
-        proposedWatermark = job.committed().watermark();
-        completeEpoch = proposedEpoch;
-        job.committed().checkpoints().forEach(checkpoint -> checkpointedPartitions.set(checkpoint.partition()));
     }
 
-    /** The newest epoch that every member has reported. */
-    long getCompleteEpoch() {
-        return completeEpoch;
+    long getEpoch() {
+        return epoch;
     }
 
-    boolean hasCommit() {
-        return completeEpoch > proposedEpoch;
+    /** The requested watermark. */
+    long getWatermark() {
+        return watermark;
     }
 
-    /** Whether the member has reported an epoch after the complete one. */
-    boolean isAhead(int memberIndex) {
-        return openEpochs.tailMap(completeEpoch, false).values().stream()
-                .anyMatch(epoch -> epoch.reportedMembers.get(memberIndex));
+    /** Returns whether {@code report} is the last missing one. A repeated one, or one of another epoch, has no effect. */
+    boolean addReport(EpochPrepared report) {
+        return report.epoch() == epoch
+                && reportsByMember.putIfAbsent(report.memberIndex(), report) == null
+                && isComplete();
     }
 
-    /** Adds a report; a repeated one has no effect. Returns the invariant that it violates, or null. */
-    @Nullable
-    String addReport(EpochPrepared report) {
-        if (report.epoch() <= completeEpoch) {
-            return null;
-        }
-        if (report.epoch() > proposedEpoch + CoordinatorMessage.CloseEpoch.MAX_UNCOMMITTED_EPOCHS) {
-            return "epoch=" + report.epoch() + " was never closed";
-        }
-        OpenEpoch epoch = openEpochs.computeIfAbsent(report.epoch(), number -> new OpenEpoch(report.watermark()));
-        if (epoch.reportedMembers.get(report.memberIndex())) {
-            return null;
-        }
-        if (report.watermark() != epoch.watermark || report.watermark() < proposedWatermark) {
-            return "epoch=" + report.epoch() + " has watermark=" + report.watermark() + ", but other members reported "
-                    + epoch.watermark + " and the last commit has " + proposedWatermark;
-        }
-        int partitionCount = job.definition().inputPartitionCount();
-        for (SourceCheckpoint checkpoint : report.checkpoints()) {
-            if (checkpoint.partition() < 0 || checkpoint.partition() >= partitionCount) {
-                return "a checkpoint has partition=" + checkpoint.partition() + " of " + partitionCount;
+    boolean isComplete() {
+        return reportsByMember.size() == memberCount;
+    }
+
+    Collection<EpochPrepared> getReports() {
+        return reportsByMember.values();
+    }
+
+    /** The highest watermark that the next epoch can have. */
+    long findDurableWatermark() {
+        return getReports().stream()
+                .mapToLong(EpochPrepared::durableWatermark)
+                .min()
+                .orElseThrow();
+    }
+
+    /** Whether no member can advance the durable watermark before the input's watermark advances. */
+    boolean awaitsInput() {
+        long durableWatermark = findDurableWatermark();
+        return getReports().stream()
+                .anyMatch(report -> report.awaitsInput() && report.durableWatermark() == durableWatermark);
+    }
+
+    /** Returns null if a member has answered for another watermark, or a job's first commit would lack a partition. */
+    Change.@Nullable CommitEpoch buildCommit(Job job, long timeMs) {
+        List<SourceCheckpoint> checkpoints = new ArrayList<>();
+        List<EmitPosition> emitPositions = new ArrayList<>();
+        RecordCounts counts = RecordCounts.ZERO;
+        long inputDeletedThroughMs = Watermarks.MIN;
+        for (EpochPrepared report : getReports()) {
+            if (report.watermark() != watermark) {
+                return null;
             }
+            checkpoints.addAll(report.checkpoints());
+            emitPositions.addAll(report.emitPositions());
+            counts = counts.addCounts(report.counts());
+            inputDeletedThroughMs = Math.max(inputDeletedThroughMs, report.inputDeletedThroughMs());
         }
-        epoch.checkpoints.addAll(report.checkpoints());
-        epoch.emitPositions.addAll(report.emitPositions());
-        epoch.reportedMembers.set(report.memberIndex());
-        return epoch.reportedMembers.cardinality() == memberCount ? completeEpoch(report.epoch()) : null;
-    }
-
-    /** Returns the commit of the complete epoch, with the newest checkpoints of the epochs that it skips. */
-    Change.CommitEpoch takeCommit(long timeMs) {
-        Map<Long, OpenEpoch> taken = openEpochs.headMap(completeEpoch, true);
-        Map<Integer, SourceCheckpoint> checkpoints = new TreeMap<>();
-        for (OpenEpoch epoch : taken.values()) {
-            epoch.checkpoints.forEach(checkpoint -> checkpoints.put(checkpoint.partition(), checkpoint));
+        if (job.committed().epoch() == 0
+                && checkpoints.stream()
+                                .map(SourceCheckpoint::partition)
+                                .distinct()
+                                .count()
+                        < job.definition().inputPartitionCount()) {
+            return null;
         }
-        OpenEpoch newest = requireNonNull(taken.get(completeEpoch));
-        taken.clear();
-        proposedEpoch = completeEpoch;
-        proposedWatermark = newest.watermark;
         return new Change.CommitEpoch(
                 job.id(),
                 job.attempt().number(),
-                completeEpoch,
-                newest.watermark,
-                List.copyOf(checkpoints.values()),
-                List.copyOf(newest.emitPositions),
+                epoch,
+                watermark,
+                checkpoints,
+                emitPositions,
+                counts,
+                inputDeletedThroughMs,
                 timeMs);
-    }
-
-    private @Nullable String completeEpoch(long number) {
-        for (OpenEpoch epoch : openEpochs.headMap(number, true).values()) {
-            epoch.checkpoints.forEach(checkpoint -> checkpointedPartitions.set(checkpoint.partition()));
-        }
-        int partition = checkpointedPartitions.nextClearBit(0);
-        if (partition < job.definition().inputPartitionCount()) {
-            return "epoch=" + number + " has no checkpoint of partition=" + partition;
-        }
-        completeEpoch = number;
-        return null;
     }
 }

@@ -90,7 +90,7 @@ public final class Execution {
                 return;
             }
         }
-        driver.start();
+        driver.startIfFenced();
     }
 
     void stop() {

@@ -1,14 +1,13 @@
 package dev.gangway.coordinator.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.WorkerSession;
-import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
-import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.control.NodeMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,14 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one {@link Execution} for each committed attempt with tasks, and routes the nodes' messages to it. */
 public final class JobExecutor {
-    private static final long PUBLICATION_INTERVAL_MS = 100;
-
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final long fixedEpochIntervalMs;
     private final Runnable failureListener;
-    private final OutputVisibility visibility;
+
     private final Map<Long, Execution> executionsByJobId = new TreeMap<>();
 
     /**
@@ -43,10 +40,9 @@ public final class JobExecutor {
         this.membership = membership;
         this.fixedEpochIntervalMs = fixedEpochIntervalMs;
         this.failureListener = failureListener;
-        visibility = new OutputVisibility(store, new ShardHealth(membership));
+
         clock.schedulePeriodicTask(
                 StallMonitor.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
-        clock.schedulePeriodicTask(PUBLICATION_INTERVAL_MS, this::publishWatermarks);
     }
 
     /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */
@@ -60,8 +56,15 @@ public final class JobExecutor {
 
     /** Starts and stops executions to match the committed attempts. */
     public void reconcileExecutions() {
-        for (Job job : store.getCommitted().getJobs()) {
-            if (findExecution(job) != null) {
+        for (long jobId : List.copyOf(executionsByJobId.keySet())) {
+            if (store.getCommitted().findJob(jobId) == null) {
+                requireNonNull(executionsByJobId.remove(jobId)).stop();
+            }
+        }
+        for (Job job : store.getCommitted().getJobsAndFills()) {
+            Execution current = findExecution(job);
+            if (current != null) {
+                current.getDriver().startIfFenced();
                 continue;
             }
             Execution previous = executionsByJobId.remove(job.id());
@@ -98,11 +101,6 @@ public final class JobExecutor {
         }
     }
 
-    /** A heartbeat may report the fence that a first commit waits for. */
-    public void handleLogHeartbeat() {
-        executionsByJobId.values().forEach(execution -> execution.getDriver().commitCompleteEpoch());
-    }
-
     public void handleCommit(Job job) {
         Execution execution = findExecution(job);
         if (execution != null) {
@@ -121,35 +119,9 @@ public final class JobExecutor {
     }
 
     private void startExecution(Job job, @Nullable Execution previous) {
-        AttemptDriver driver =
-                new AttemptDriver(clock, store, membership, job, fixedEpochIntervalMs, this::proposeCommit);
+        AttemptDriver driver = new AttemptDriver(clock, store, membership, job, fixedEpochIntervalMs);
         Execution execution = new Execution(clock, store, membership, driver, previous, failureListener);
         executionsByJobId.put(job.id(), execution);
         execution.start();
-    }
-
-    /** The visible watermark travels with a commit, so that it costs no entry of its own. */
-    private void proposeCommit(Change.CommitEpoch commit) {
-        Job job = store.getProposed().findJob(commit.jobId());
-        if (job != null && job.attempt().number() == commit.attempt()) {
-            Change publication = visibility.findPublication(commit.jobId());
-            store.proposeChanges(publication == null ? List.of(commit) : List.of(commit, publication));
-        }
-    }
-
-    /** Publishes for the jobs that have not committed since the last call. */
-    private void publishWatermarks() {
-        visibility.removeDeletedJobs();
-        List<Change> changes = new ArrayList<>();
-        for (Job job : store.getCommitted().getJobs()) {
-            Execution execution = findExecution(job);
-            if (execution == null || !execution.getDriver().resetCommitFlag()) {
-                Change publication = visibility.findPublication(job.id());
-                if (publication != null) {
-                    changes.add(publication);
-                }
-            }
-        }
-        store.proposeChanges(changes);
     }
 }

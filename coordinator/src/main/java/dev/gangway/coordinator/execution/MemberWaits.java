@@ -33,31 +33,36 @@ final class MemberWaits {
         return progressByMember.values();
     }
 
+    /** Whether the member's durable watermark is above another's. */
+    boolean isAhead(int memberIndex) {
+        MemberProgress progress = progressByMember.get(memberIndex);
+        return progress != null
+                && getProgress().stream().anyMatch(other -> other.durableWatermark() < progress.durableWatermark());
+    }
+
     String getWorkerId(int memberIndex) {
         return driver.getGroup().members().get(memberIndex).workerId();
     }
 
-    /** Whether every member has recently reported, and each that lacks the oldest open epoch waits only for workers. */
+    /** Whether every member has recently reported, and each that is at the lowest durable watermark waits only for workers. */
     boolean areAllWaitingForWorkers() {
         long nowMs = clock.getTimeMs();
         return IntStream.range(0, receiveTimesMs.length).allMatch(member -> {
             MemberProgress progress = progressByMember.get(member);
             return progress != null
                     && nowMs - receiveTimesMs[member] <= MAX_RECENT_AGE_MS
-                    && (driver.getCollector().isAhead(member) || isWaitingForWorkers(progress));
+                    && (isAhead(member) || isWaitingForWorkers(progress));
         });
     }
 
     /**
-     * The members that wait for workers at the earliest shuffle step of the oldest open epoch. Members at later steps
+     * The members that wait for workers at the earliest shuffle step above the lowest durable watermark. Members at later steps
      * wait for relays, which only pass the delay on.
      */
     List<MemberProgress> listEarliestWaits() {
-        long epoch = driver.getCollector().getCompleteEpoch() + 1;
+
         List<MemberProgress> waiting = progressByMember.values().stream()
-                .filter(progress -> progress.epoch() == epoch
-                        && !driver.getCollector().isAhead(progress.memberIndex())
-                        && isWaitingForWorkers(progress))
+                .filter(progress -> !isAhead(progress.memberIndex()) && isWaitingForWorkers(progress))
                 .toList();
         int earliestStep =
                 waiting.stream().mapToInt(MemberProgress::shuffleStep).min().orElse(0);
@@ -80,14 +85,13 @@ final class MemberWaits {
         return awaited.findMostVotedNode();
     }
 
-    /** The worker whose members have lacked the oldest open epoch the longest, although they wait for nobody. */
+    /** The worker whose members have been at the lowest durable watermark the longest, although they wait for nobody. */
     @Nullable
     String findHungWorker() {
         VoteCounter hung = new VoteCounter();
         for (int member = 0; member < receiveTimesMs.length; member++) {
             MemberProgress progress = progressByMember.get(member);
-            if (!driver.getCollector().isAhead(member)
-                    && (progress == null || progress.waitingFor().isEmpty())) {
+            if (!isAhead(member) && (progress == null || progress.waitingFor().isEmpty())) {
                 hung.addVotes(getWorkerId(member), 1 + (progress == null ? 0 : (double) progress.stalledMs()));
             }
         }

@@ -66,7 +66,7 @@ final class SlowWorkerDetector {
             return members.get(busiest).workerId();
         }
         List<String> unfinished = indexes.stream()
-                .filter(index -> !driver.getCollector().isAhead(index))
+                .filter(index -> !waits.isAhead(index))
                 .map(index -> members.get(index).workerId())
                 .distinct()
                 .toList();

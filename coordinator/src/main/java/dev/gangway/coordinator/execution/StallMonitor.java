@@ -53,9 +53,7 @@ final class StallMonitor {
     private final MemberWaits waits;
     private final SlowWorkerDetector slowWorkers;
     private final BrokenLinkDetector brokenLinks;
-    private final long firstEpoch;
     private final long startMs;
-    private long completeEpoch;
     private long lastProgressMs;
     private long lastRestoreProgressMs;
     private long logHealthySinceMs;
@@ -69,8 +67,6 @@ final class StallMonitor {
         waits = new MemberWaits(clock, driver);
         slowWorkers = new SlowWorkerDetector(driver, waits);
         brokenLinks = new BrokenLinkDetector(membership, waits);
-        firstEpoch = store.getCommitted().getJob(driver.getJobId()).attempt().baseEpoch() + 1;
-        completeEpoch = driver.getCollector().getCompleteEpoch();
         startMs = clock.getTimeMs();
         lastProgressMs = startMs;
         lastRestoreProgressMs = startMs;
@@ -92,11 +88,7 @@ final class StallMonitor {
         if (membership.isIncomplete() || !isLogHealthy()) {
             logHealthySinceMs = nowMs;
         }
-        if (driver.getCollector().getCompleteEpoch() > completeEpoch
-                || (driver.isStarted() && !driver.isWaitingForReports())) {
-            completeEpoch = driver.getCollector().getCompleteEpoch();
-            lastProgressMs = nowMs;
-        }
+        lastProgressMs = driver.isFenced() ? driver.getLastProgressMs() : nowMs;
         if (!driver.isStarted()) {
             return nowMs - lastProgressMs < PREPARE_TIMEOUT_MS || membership.isIncomplete()
                     ? null
@@ -115,7 +107,7 @@ final class StallMonitor {
             lastRestoreProgressMs = nowMs;
         }
         long stallMs = nowMs - Math.max(Math.max(lastProgressMs, lastRestoreProgressMs), logHealthySinceMs);
-        brokenLinks.addSample(stallMs > 0);
+        brokenLinks.addSample(stallMs >= CHECK_INTERVAL_MS);
         String host = stallMs >= findBrokenLinkTimeoutMs() ? brokenLinks.findAffectedHost() : null;
         if (host != null) {
             String cause = "cannot exchange frames with another host";
@@ -125,9 +117,7 @@ final class StallMonitor {
         if (stallMs >= findStallTimeoutMs()) {
             String hungId = waits.findHungWorker();
             String workerId = hungId != null ? hungId : waits.findMostAwaitedWorker(0);
-            return workerId == null
-                    ? null
-                    : excludeWorker(workerId, "blocked epoch " + (completeEpoch + 1) + " for " + stallMs + " ms");
+            return workerId == null ? null : excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
         }
         long latencyMs = Math.max(driver.getMetrics().getLastSecondMaxCommitLatencyMs(), nowMs - lastProgressMs);
         boolean slow = latencyMs >= SLOW_COMMIT_MS && logHealthySinceMs < nowMs && countRestoringMembers() == 0;
@@ -140,8 +130,8 @@ final class StallMonitor {
         if (membership.getExclusions().countExcluded(membership.getWorkers()) > 0) {
             return Math.max(STALL_TIMEOUT_MS, computeOutlierTimeoutMs());
         }
-        long timeoutMs = (completeEpoch < firstEpoch ? 2 : 1) * BROKEN_LINK_TIMEOUT_MS;
-        return Math.max(timeoutMs, 2 * driver.getMetrics().getRecentMaxCommitLatencyMs());
+        long timeoutMs = (!driver.hasCommitted() ? 2 : 1) * BROKEN_LINK_TIMEOUT_MS;
+        return Math.max(timeoutMs, 2 * driver.getMetrics().getRecentMaxProgressGapMs());
     }
 
     private boolean isRestoreAdvancing() {
@@ -150,16 +140,16 @@ final class StallMonitor {
     }
 
     private long findStallTimeoutMs() {
-        if (countRestoringMembers() > 0 && completeEpoch < firstEpoch) {
+        if (countRestoringMembers() > 0 && !driver.hasCommitted()) {
             return RESTORE_TIMEOUT_MS;
         }
-        long timeoutMs = completeEpoch < firstEpoch ? FIRST_EPOCH_TIMEOUT_MS : STALL_TIMEOUT_MS;
+        long timeoutMs = !driver.hasCommitted() ? FIRST_EPOCH_TIMEOUT_MS : STALL_TIMEOUT_MS;
         return Math.max(timeoutMs, computeOutlierTimeoutMs());
     }
 
     private long computeOutlierTimeoutMs() {
         long baselineDelayMs =
-                Math.max(membership.getTimeoutMs(), driver.getMetrics().getRecentMaxCommitLatencyMs());
+                Math.max(membership.getTimeoutMs(), driver.getMetrics().getRecentMaxProgressGapMs());
         return Math.min(MAX_OUTLIER_TIMEOUT_MS, OUTLIER_FACTOR * baselineDelayMs);
     }
 

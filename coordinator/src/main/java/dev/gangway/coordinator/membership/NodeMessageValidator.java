@@ -29,7 +29,8 @@ final class NodeMessageValidator {
 
     private static boolean isComplete(NodeMessage message) {
         if (message instanceof NodeMessage.EpochPrepared report) {
-            return report.stepDurationsUs().length == EpochStep.values().length;
+            return report.slowestBarrier() == null
+                    || report.slowestBarrier().stepDurationsUs().length == EpochStep.values().length;
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             return matchAll(heartbeat.members(), NodeMessageValidator::isValidProgress);
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat) {

@@ -7,6 +7,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputLoss;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -186,6 +187,7 @@ public sealed interface Change {
      * Commits an epoch and all earlier ones of its attempt.
      *
      * @param checkpoints only the renewed ones
+     * @param counts of the attempt
      */
     record CommitEpoch(
             long jobId,
@@ -194,11 +196,35 @@ public sealed interface Change {
             long watermark,
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
+            RecordCounts counts,
+            long inputDeletedThroughMs,
             long timeMs)
             implements Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.putJob(metadata.getJob(jobId).commitEpoch(this));
+        }
+    }
+
+    /** Stops the job's writers. A job with tasks needs a new attempt afterwards. */
+    record FenceJob(long jobId, Fence.@Nullable Switch pendingSwitch) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job job = metadata.getJob(jobId);
+            metadata.putJob(job.replaceFence(
+                    new Fence(metadata.allocateAttempt(), job.committed().epoch(), null, pendingSwitch)));
+        }
+    }
+
+    /** Records what the shards have reported for the job's fence, or changes its switch. */
+    record UpdateFence(long jobId, @Nullable Long endWatermark, Fence.@Nullable Switch pendingSwitch)
+            implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job job = metadata.getJob(jobId);
+            metadata.putJob(job.replaceFence(
+                    new Fence(job.fence().number(), job.fence().baseEpoch(), endWatermark, pendingSwitch)));
+            metadata.advanceTopologyVersion();
         }
     }
 

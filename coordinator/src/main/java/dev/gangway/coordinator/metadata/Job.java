@@ -6,13 +6,14 @@ import dev.gangway.protocol.admin.RestartPhases;
 import dev.gangway.protocol.cluster.Deployment.CommittedEpoch;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputLoss;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +30,25 @@ import org.jspecify.annotations.Nullable;
  * @param id increases in submission order
  */
 public record Job(
-        long id, long submittedAtMs, JobDefinition definition, Attempt attempt, Progress progress, History history) {
+        long id,
+        long submittedAtMs,
+        JobDefinition definition,
+        Attempt attempt,
+        Progress progress,
+        History history,
+        Fence fence) {
     private static final int MAX_RECENT_RESTARTS = 10;
 
     /**
      * The current attempt. Only that of a job that holds slots has tasks.
      *
+     * @param baseCounts the job's totals when the attempt began
      * @param group the tasks; while the job waits for slots, those of the last attempt that had tasks
      * @param groupAttempt the attempt that {@code group} belongs to
      */
     public record Attempt(
             long number,
-            long baseEpoch,
+            RecordCounts baseCounts,
             JobState state,
             String reason,
             @Nullable TaskGroup group,
@@ -50,8 +58,20 @@ public record Job(
      * The last commit.
      *
      * @param visibleWatermark consumers see every row up to it
+     * @param counts the job's records below the committed watermark
+     * @param inputDeletedThroughMs the largest append time of input that the job would have read when it started, but
+     *     that retention had deleted; or {@link Watermarks#MIN}
      */
-    public record Progress(CommittedEpoch committed, long commitTimeMs, long visibleWatermark) {}
+    public record Progress(
+            CommittedEpoch committed,
+            long commitTimeMs,
+            long visibleWatermark,
+            RecordCounts counts,
+            long inputDeletedThroughMs) {
+        Progress replaceCommit(CommittedEpoch newCommitted, long newVisibleWatermark) {
+            return new Progress(newCommitted, commitTimeMs, newVisibleWatermark, counts, inputDeletedThroughMs);
+        }
+    }
 
     /**
      * What the job has been through.
@@ -65,9 +85,15 @@ public record Job(
                 id,
                 timeMs,
                 definition,
-                new Attempt(0, 0, JobState.WAITING_FOR_SLOTS, "", null, 0),
-                new Progress(new CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()), timeMs, Watermarks.MIN),
-                new History(0, 0, List.of()));
+                new Attempt(0, RecordCounts.ZERO, JobState.WAITING_FOR_SLOTS, "", null, 0),
+                new Progress(
+                        new CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()),
+                        timeMs,
+                        Watermarks.MIN,
+                        RecordCounts.ZERO,
+                        Watermarks.MIN),
+                new History(0, 0, List.of()),
+                Fence.NONE);
     }
 
     public JobSpec spec() {
@@ -101,20 +127,45 @@ public record Job(
         return watermark;
     }
 
-    public JobCommit toCommit() {
-        return new JobCommit(
-                id, attempt.number(), attempt.baseEpoch(), committed().epoch());
+    /** What the job's attempts run now. */
+    public JobDefinition findRunningDefinition() {
+        return fence.pendingSwitch() == null
+                ? definition
+                : fence.pendingSwitch().definition();
+    }
+
+    /** The stages of the definition, and those that run until the pending switch. */
+    public List<JobDefinition.Stage> listAllStages() {
+        return Stream.concat(
+                        definition.stages().stream(),
+                        findRunningDefinition().stages().stream()
+                                .filter(stage -> definition.findStage(stage.stageId()) == null))
+                .toList();
+    }
+
+    Job replaceFence(Fence newFence) {
+        return new Job(id, submittedAtMs, definition, attempt, progress, history, newFence).removeUnusedPositions();
     }
 
     Job replaceDefinition(JobDefinition newDefinition) {
+        return new Job(id, submittedAtMs, newDefinition, attempt, progress, history, fence).removeUnusedPositions();
+    }
+
+    private Job removeUnusedPositions() {
         CommittedEpoch old = committed();
         List<EmitPosition> positions = old.emitPositions().stream()
-                .filter(position -> newDefinition.findStage(position.stageId()) != null)
+                .filter(position -> findRunningDefinition().findStage(position.stageId()) != null)
                 .toList();
         CommittedEpoch kept =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
-        Progress newProgress = new Progress(kept, progress.commitTimeMs(), progress.visibleWatermark());
-        return new Job(id, submittedAtMs, newDefinition, attempt, newProgress, history);
+        return new Job(
+                id,
+                submittedAtMs,
+                definition,
+                attempt,
+                progress.replaceCommit(kept, progress.visibleWatermark()),
+                history,
+                fence);
     }
 
     Job beginAttempt(long number, Change.BeginAttempt change) {
@@ -126,7 +177,7 @@ public record Job(
         boolean keepsGroup = change.state() == JobState.WAITING_FOR_SLOTS;
         Attempt next = new Attempt(
                 number,
-                committed().epoch(),
+                progress.counts(),
                 change.state(),
                 change.reason(),
                 keepsGroup ? attempt.group() : change.group(),
@@ -139,7 +190,7 @@ public record Job(
                 history.groupCount() + (change.group() == null ? 0 : 1),
                 history.restartCount() + (change.restart() == null ? 0 : 1),
                 List.copyOf(restarts.subList(Math.max(0, restarts.size() - MAX_RECENT_RESTARTS), restarts.size())));
-        return new Job(id, submittedAtMs, definition, next, progress, newHistory);
+        return new Job(id, submittedAtMs, definition, next, progress, newHistory, fence);
     }
 
     /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
@@ -155,13 +206,18 @@ public record Job(
                 change.watermark(),
                 mergeCheckpoints(change.checkpoints()),
                 change.emitPositions());
-        Progress newProgress = new Progress(next, change.timeMs(), progress.visibleWatermark());
+        Progress newProgress = new Progress(
+                next,
+                change.timeMs(),
+                progress.visibleWatermark(),
+                attempt.baseCounts().addCounts(change.counts()),
+                Math.max(progress.inputDeletedThroughMs(), change.inputDeletedThroughMs()));
         if (state() == JobState.RUNNING) {
-            return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
+            return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
         }
         Attempt running = new Attempt(
-                attempt.number(), attempt.baseEpoch(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
-        return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()));
+                attempt.number(), attempt.baseCounts(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
+        return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()), fence);
     }
 
     Job rewindInput(Map<Integer, InputLoss> losses) {
@@ -174,8 +230,8 @@ public record Job(
                 .toList();
         CommittedEpoch rewound =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
-        Progress newProgress = new Progress(rewound, progress.commitTimeMs(), progress.visibleWatermark());
-        return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
+        Progress newProgress = progress.replaceCommit(rewound, progress.visibleWatermark());
+        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
     Job recordRestartPhases(RestartPhases phases) {
@@ -183,13 +239,12 @@ public record Job(
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);
         restarts.add(new JobStatus.Restart(last.timeMs(), last.node(), last.cause(), last.stallMs(), phases));
         History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
-        return new Job(id, submittedAtMs, definition, attempt, progress, newHistory);
+        return new Job(id, submittedAtMs, definition, attempt, progress, newHistory, fence);
     }
 
     Job publishWatermark(long watermark) {
-        Progress newProgress =
-                new Progress(committed(), progress.commitTimeMs(), Math.max(watermark, progress.visibleWatermark()));
-        return new Job(id, submittedAtMs, definition, attempt, newProgress, history);
+        Progress newProgress = progress.replaceCommit(committed(), Math.max(watermark, progress.visibleWatermark()));
+        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
     private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {

@@ -2,7 +2,9 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stages deduplication first, then the windows in the order of {@code spec}
  * @param lastStageId the largest stage id that the job has ever used
+ * @param startMs the effective time of the first rows. {@link Watermarks#MIN} for a job that starts with the earliest
+ *     input, or that an earlier release stored
+ * @param parentId the job whose added stages this one fills, or 0
+ * @param removedStages whose output topics an update may continue
  */
 public record JobDefinition(
         JobSpec spec,
@@ -20,15 +26,31 @@ public record JobDefinition(
         List<Stage> stages,
         int lastStageId,
         List<Integer> outputShardIds,
-        List<Integer> changelogShardIds) {
+        List<Integer> changelogShardIds,
+        long startMs,
+        long parentId,
+        List<RemovedStage> removedStages) {
+    private static final long PRODUCER_HISTORY_MS = 60_000;
 
     /**
      * One keyed stage.
      *
-     * @param historyStart as in {@link Deployment.Stage}
+     * @param historyStart as in {@link Deployment.Stage}, or {@link #NEXT_SWITCH}
      * @param historyMs how far behind the watermark a restore reads the changelog
+     * @param filling whether the job's own attempts leave the stage out, because its fill has not caught up
      */
-    public record Stage(int stageId, int outputTopicId, int changelogTopicId, long historyStart, long historyMs) {}
+    public record Stage(
+            int stageId, int outputTopicId, int changelogTopicId, long historyStart, long historyMs, boolean filling) {
+        /** The history starts at the watermark at which the pending switch ends. */
+        public static final long NEXT_SWITCH = Watermarks.MAX;
+
+        public Stage replaceHistory(long newHistoryStart, boolean newFilling) {
+            return new Stage(stageId, outputTopicId, changelogTopicId, newHistoryStart, historyMs, newFilling);
+        }
+    }
+
+    /** The output topic may lack the rows of windows that start at or after {@code historyStart}. */
+    public record RemovedStage(JobSpec.Window window, int outputTopicId, long historyStart) {}
 
     public @Nullable Stage findStage(int stageId) {
         return stages.stream()
@@ -37,9 +59,48 @@ public record JobDefinition(
                 .orElse(null);
     }
 
+    public JobSpec.Window findWindow(int stageId) {
+        return spec.windows().stream()
+                .filter(window -> window.stageId() == stageId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public List<Stage> listFillingStages() {
+        return stages.stream().filter(Stage::filling).toList();
+    }
+
     /** The shards that the job writes. */
     public List<Integer> listShardIds() {
         return Stream.concat(outputShardIds.stream(), changelogShardIds.stream())
                 .toList();
+    }
+
+    /** The append time from which the job reads. */
+    public long findReadFromMs() {
+        if (startMs != Watermarks.MIN) {
+            return startMs - spec.computeReadBackMs() - findWatermarkHistoryMs();
+        }
+        return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
+    }
+
+    /** A fill must find the same records late as its parent, so it first reads what the watermark remembers. */
+    public long findWatermarkHistoryMs() {
+        return parentId == 0 ? 0 : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
+    }
+
+    public JobDefinition replaceStages(UnaryOperator<Stage> replacement) {
+        return new JobDefinition(
+                spec,
+                inputTopicId,
+                inputPartitionCount,
+                exceptionsTopicId,
+                stages.stream().map(replacement).toList(),
+                lastStageId,
+                outputShardIds,
+                changelogShardIds,
+                startMs,
+                parentId,
+                removedStages);
     }
 }

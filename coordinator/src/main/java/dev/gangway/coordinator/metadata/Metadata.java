@@ -160,9 +160,30 @@ public final class Metadata {
         return Collections.unmodifiableCollection(topics.values());
     }
 
-    /** In submission order. */
+    /** The submitted jobs, in submission order. */
     public Collection<Job> getJobs() {
+        return jobs.values().stream()
+                .filter(job -> job.definition().parentId() == 0)
+                .toList();
+    }
+
+    /** Also the jobs that fill added stages. They run in their parents' slots. */
+    public Collection<Job> getJobsAndFills() {
         return Collections.unmodifiableCollection(jobs.values());
+    }
+
+    public @Nullable Job findFill(long parentId) {
+        return jobs.values().stream()
+                .filter(job -> job.definition().parentId() == parentId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The fence that the job's attempts write with. */
+    public Fence findFence(Job job) {
+        return job.definition().parentId() == 0
+                ? job.fence()
+                : getJob(job.definition().parentId()).fence();
     }
 
     public Collection<GroupOffsets> getConsumerGroups() {
@@ -220,7 +241,7 @@ public final class Metadata {
     public @Nullable Job findJob(String name) {
         Job newest = null;
         for (Job job : jobs.values()) {
-            if (job.spec().name().equals(name)) {
+            if (job.definition().parentId() == 0 && job.spec().name().equals(name)) {
                 newest = job;
             }
         }
@@ -242,7 +263,7 @@ public final class Metadata {
     /** The slots that tasks hold on each worker that has any. */
     public Map<String, Integer> countUsedSlots() {
         Map<String, Integer> usedSlots = new TreeMap<>();
-        for (Job job : jobs.values()) {
+        for (Job job : getJobs()) {
             TaskGroup group = job.findActiveGroup();
             if (group != null) {
                 group.countTasksByWorker().forEach((id, count) -> usedSlots.merge(id, count, Integer::sum));
@@ -342,6 +363,11 @@ public final class Metadata {
     void deleteJob(long jobId) {
         jobs.remove(jobId);
         requests.handleJobDeletion(jobId);
+        topologyVersion++;
+    }
+
+    void advanceTopologyVersion() {
+        topologyVersion++;
     }
 
     long allocateAttempt() {

@@ -28,6 +28,7 @@ final class MetadataUpgrade {
                         .put("retryTimeoutMs", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS)
                         .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS);
             }
+            JobUpgrade.convertJobs(record);
             for (JsonNode shard : record.findParents("foundingIncarnations")) {
                 ((ObjectNode) shard).put("replicaSetVersion", 0).putArray("learners");
                 ((ObjectNode) shard).set("targetReplicas", shard.get("replicas"));

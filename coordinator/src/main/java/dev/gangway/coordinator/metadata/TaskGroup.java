@@ -38,6 +38,11 @@ public record TaskGroup(int parallelism, List<Member> members, List<Stage> stage
                 .toList();
     }
 
+    public boolean hasStages(JobDefinition definition) {
+        return stages.size() == definition.stages().size() + 1
+                && definition.stages().stream().allMatch(stage -> findStage(stage.stageId()) != null);
+    }
+
     public int countTasks() {
         return parallelism * stages.size();
     }

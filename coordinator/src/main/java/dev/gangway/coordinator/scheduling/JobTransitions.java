@@ -9,6 +9,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.JobState;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -22,9 +23,12 @@ public final class JobTransitions {
     public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
         transaction.addChange(new Change.BeginAttempt(job.id(), state, reason, null, null));
         if (state.hasEnded()) {
-            job.definition()
-                    .stages()
+            Fills.deleteFill(transaction, job.id());
+            job.listAllStages()
                     .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
+            if (job.fence().pendingSwitch() != null) {
+                transaction.addChange(new Change.FenceJob(job.id(), null));
+            }
             removeEndedJobs(transaction, job.id());
         }
     }
@@ -63,7 +67,21 @@ public final class JobTransitions {
         }
     }
 
-    /** An ended job stays while it has an output topic, whose shards need its last commit. */
+    /** Stops the job where all of its partitions can end together, if it is running. */
+    public static void requestStop(Transaction transaction, Job job, JobState state, long timeMs) {
+        if (JobSwitches.hasStarted(job) && job.state() != JobState.SUSPENDED) {
+            JobSwitches.beginSwitch(transaction, job, state, "writing its last rows", timeMs);
+        } else {
+            stopJob(transaction, job, state, describeOperatorStop(state, true));
+        }
+    }
+
+    static String describeOperatorStop(JobState state, boolean reached) {
+        return state.name().toLowerCase(Locale.ROOT) + " by the operator"
+                + (reached ? "" : "; some partitions may have rows beyond committed_watermark");
+    }
+
+    /** An ended job stays while it has an output topic, whose shards need its fence. */
     private static void removeEndedJobs(Transaction transaction, long keptJobId) {
         Metadata metadata = transaction.getMetadata();
         Set<Long> writerIds = metadata.getTopics().stream().map(Topic::jobId).collect(Collectors.toSet());

@@ -115,6 +115,8 @@ public final class MovePlanner {
     }
 
     private void planMoves() {
+        movesByJobId.forEach((jobId, move) -> move.advancePreloads(
+                membership.getWorkers(), store.getCommitted().getJob(jobId)));
         Metadata metadata = store.getProposed();
         List<Job> runningJobs = metadata.getJobs().stream()
                 .filter(job -> job.state().holdsSlots())
@@ -184,7 +186,10 @@ public final class MovePlanner {
 
     private boolean isSteady(Job job) {
         Execution execution = executor.findExecution(job);
-        return job.state() == JobState.RUNNING && execution != null && execution.findError() == null;
+        return job.state() == JobState.RUNNING
+                && job.fence().pendingSwitch() == null
+                && execution != null
+                && execution.findError() == null;
     }
 
     private void replaceMoves(Map<Long, TaskGroup> targets, List<WorkerSlots> workers) {
@@ -272,7 +277,9 @@ public final class MovePlanner {
     /** A worker outside the group loses its preload with its attempt, in {@link #releaseAttempts}. */
     private void endPreloads(Job job, Predicate<Session> selection) {
         Execution execution = executor.findExecution(job);
-        if (execution != null && execution.getFailure() == null) {
+        if (execution != null
+                && execution.getFailure() == null
+                && execution.getDriver().isStarted()) {
             AttemptDriver driver = execution.getDriver();
             Session.broadcastMessage(
                     driver.listSessions().stream().filter(selection).toList(),

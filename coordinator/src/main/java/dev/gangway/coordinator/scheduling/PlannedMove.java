@@ -6,7 +6,6 @@ import dev.gangway.coordinator.execution.AttemptDriver;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -35,7 +34,7 @@ final class PlannedMove {
         this.preloadId = preloadId;
         startWatermark = job.findEmittedWatermark();
         TaskGroup current = driver.getGroup();
-        for (JobDefinition.Stage stage : job.definition().stages()) {
+        for (Deployment.Stage stage : driver.buildCurrentDeployment().stages()) {
             List<Integer> oldOwners =
                     requireNonNull(current.findStage(stage.stageId())).owners();
             List<Integer> newOwners =
@@ -83,6 +82,12 @@ final class PlannedMove {
                 session.sendMessage(new CoordinatorMessage.Preload(preloadId, deployment, keyGroups));
             }
         }
+    }
+
+    void advancePreloads(Collection<WorkerSession> sessions, Job job) {
+        Session.broadcastMessage(
+                sessions.stream().filter(this::involvesWorker).toList(),
+                new CoordinatorMessage.AdvancePreload(job.id(), job.committed().watermark()));
     }
 
     void handlePreloaded(Session session, NodeMessage.Preloaded message) {

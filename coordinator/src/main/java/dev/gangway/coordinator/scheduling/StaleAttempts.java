@@ -46,7 +46,7 @@ final class StaleAttempts {
         if (held.jobId() != WorkerSession.UNKNOWN_JOB) {
             return metadata.findJob(held.jobId());
         }
-        return metadata.getJobs().stream()
+        return metadata.getJobsAndFills().stream()
                 .filter(job -> job.attempt().groupAttempt() == attempt)
                 .findFirst()
                 .orElse(null);

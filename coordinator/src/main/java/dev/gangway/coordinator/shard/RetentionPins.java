@@ -24,7 +24,7 @@ public final class RetentionPins {
         job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         List<RetentionPin> pins = new ArrayList<>();
         pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));
-        for (JobDefinition.Stage stage : job.definition().stages()) {
+        for (JobDefinition.Stage stage : job.listAllStages()) {
             long afterTimestampMs = restoreWatermark - stage.historyMs() - CHANGELOG_SLACK_MS;
             pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs));
         }

@@ -13,7 +13,7 @@ import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.control.CoordinatorMessage;
@@ -22,7 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** Tells workers and log nodes the committed topology, and log nodes the jobs' commits and retention pins. */
+/** Tells workers and log nodes the committed topology, and log nodes the jobs' fences and retention pins. */
 public final class TopologyPublisher {
     private static final long PIN_INTERVAL_MS = 1_000;
 
@@ -39,7 +39,7 @@ public final class TopologyPublisher {
         clock.schedulePeriodicTask(PIN_INTERVAL_MS, () -> sendAssignment(membership.getLogNodes()));
     }
 
-    /** Log nodes come first, since their fences are on the critical path of a restart. */
+    /** Log nodes come first, since an update waits for their fences. */
     public void publishTopology() {
         sendAssignment(membership.getLogNodes());
         sendTopology(membership.getWorkers());
@@ -52,11 +52,6 @@ public final class TopologyPublisher {
                 < store.getCommitted().getTopologyVersion()) {
             sendTopology(List.of(session));
         }
-    }
-
-    public void publishCommit(Job job) {
-        Session.broadcastMessage(
-                selectRecorded(membership.getLogNodes()), new CoordinatorMessage.Committed(job.toCommit()));
     }
 
     /** A worker keeps the first cluster id that it gets, so a copy must not send the original's. */
@@ -72,17 +67,18 @@ public final class TopologyPublisher {
         if (recipients.isEmpty()) {
             return;
         }
-        List<JobCommit> commits = new ArrayList<>();
+        List<JobFence> fences = store.getCommitted().getJobs().stream()
+                .map(job -> job.fence().toJobFence(job.id()))
+                .toList();
         List<RetentionPin> pins = new ArrayList<>();
-        for (Job job : store.getCommitted().getJobs()) {
-            commits.add(job.toCommit());
+        for (Job job : store.getCommitted().getJobsAndFills()) {
             pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(
                 recipients,
                 new CoordinatorMessage.LogAssignment(
-                        buildTopology(), commits, pins, records.listShardPositions(), records.getPosition()));
+                        buildTopology(), fences, pins, records.listShardPositions(), records.getPosition()));
     }
 
     /** A log node gets no assignment before its incarnation is committed, which a deposed leader cannot achieve. */

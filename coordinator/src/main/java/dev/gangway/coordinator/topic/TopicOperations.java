@@ -2,7 +2,6 @@ package dev.gangway.coordinator.topic;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
-import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -75,7 +74,7 @@ public final class TopicOperations {
     public static void deleteTopic(Transaction transaction, String name) {
         int topicId = requireTopic(transaction.getMetadata(), name).info().id();
         for (Job job : transaction.getMetadata().getJobs()) {
-            if (!job.state().hasEnded() && usesTopic(job.definition(), topicId)) {
+            if (!job.state().hasEnded() && usesTopic(job, topicId)) {
                 throw new AdminException(
                         Kind.CONFLICT,
                         "topic " + name + " is in use by job " + job.spec().name() + "; cancel the job first");
@@ -92,10 +91,10 @@ public final class TopicOperations {
         return topic;
     }
 
-    private static boolean usesTopic(JobDefinition job, int topicId) {
-        return job.inputTopicId() == topicId
-                || job.exceptionsTopicId() == topicId
-                || job.stages().stream().anyMatch(stage -> stage.outputTopicId() == topicId);
+    private static boolean usesTopic(Job job, int topicId) {
+        return job.definition().inputTopicId() == topicId
+                || job.definition().exceptionsTopicId() == topicId
+                || job.listAllStages().stream().anyMatch(stage -> stage.outputTopicId() == topicId);
     }
 
     private static void changeSettings(

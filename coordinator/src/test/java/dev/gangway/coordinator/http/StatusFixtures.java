@@ -127,6 +127,8 @@ final class StatusFixtures {
                 75,
                 600,
                 0,
+                null,
+                List.of(),
                 "authorizations",
                 stages,
                 List.of("worker-0"),

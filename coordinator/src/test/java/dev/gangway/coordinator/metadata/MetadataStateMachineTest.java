@@ -7,8 +7,9 @@ import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,15 @@ class MetadataStateMachineTest {
 
     private static Change createCommit(long attempt, long epoch) {
         return new Change.CommitEpoch(
-                1, attempt, epoch, epoch, List.of(new SourceCheckpoint(0, epoch, new byte[] {1})), List.of(), 0);
+                1,
+                attempt,
+                epoch,
+                epoch,
+                List.of(new SourceCheckpoint(0, epoch, new byte[] {1})),
+                List.of(),
+                RecordCounts.ZERO,
+                Watermarks.MIN,
+                0);
     }
 
     private static Change createAttempt() {
@@ -78,8 +87,18 @@ class MetadataStateMachineTest {
     @BeforeEach
     void startJob() {
         stateMachine.onLeadershipChange(true, "coordinator");
-        JobDefinition job =
-                new JobDefinition(JobSpecs.createSpec("job", 1), 1, 1, 2, List.of(), 2, List.of(), List.of());
+        JobDefinition job = new JobDefinition(
+                JobSpecs.createSpec("job", 1),
+                1,
+                1,
+                2,
+                List.of(),
+                2,
+                List.of(),
+                List.of(),
+                Watermarks.MIN,
+                0,
+                List.of());
         stateMachine.applyCommand(proposeChanges(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
     }
 
@@ -87,7 +106,9 @@ class MetadataStateMachineTest {
     void commitOfAReplacedAttemptIsIgnored() {
         stateMachine.applyCommand(proposeChanges(createAttempt()));
         stateMachine.applyCommand(proposeChanges(createCommit(1, 6)));
-        assertThat(getCommitted().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 2, 5, 5));
+        assertThat(getCommitted().getJob(1))
+                .returns(2L, job -> job.attempt().number())
+                .returns(5L, job -> job.committed().epoch());
     }
 
     @Test
@@ -107,7 +128,9 @@ class MetadataStateMachineTest {
         stateMachine.applyCommand(delayed);
         stateMachine.applyCommand(restart);
         assertThat(terms).hasSize(3);
-        assertThat(terms.get(2).getProposed().getJob(1).toCommit()).isEqualTo(new JobCommit(1, 1, 0, 6));
+        assertThat(terms.get(2).getProposed().getJob(1))
+                .returns(1L, job -> job.attempt().number())
+                .returns(6L, job -> job.committed().epoch());
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.GroupPlanner.Goal;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
@@ -44,10 +45,17 @@ class GroupPlannerTest {
         JobSpec spec = new JobSpec(
                 "job", parallelism, 1, keyGroupCount, base.source(), base.deduplicate(), base.windows(), "e");
         List<JobDefinition.Stage> stages = IntStream.range(0, 3)
-                .mapToObj(stageId -> new JobDefinition.Stage(stageId, 0, 0, 0, 0))
+                .mapToObj(stageId -> new JobDefinition.Stage(stageId, 0, 0, 0, 0, false))
                 .toList();
-        JobDefinition definition = new JobDefinition(spec, 1, 7, 2, stages, 2, List.of(), List.of());
-        Job job = new Job(1, 0, definition, new Job.Attempt(1, 0, JobState.RUNNING, "", previous, 1), null, null);
+        JobDefinition definition = new JobDefinition(spec, 1, 7, 2, stages, 2, List.of(), List.of(), 0, 0, List.of());
+        Job job = new Job(
+                1,
+                0,
+                definition,
+                new Job.Attempt(1, RecordCounts.ZERO, JobState.RUNNING, "", previous, 1),
+                null,
+                null,
+                null);
         return GroupPlanner.planGroups(workers, List.of(job), Map.of(1L, parallelism), goal)
                 .get(1L);
     }

@@ -7,16 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What readers see of an entry.
  *
- * @param needsCommit false if the effect holds even if the entry is lost, so that readers need not wait for a quorum
  * @param batches the batches that the entry decides
  * @param newSegment the empty index of the segment that the entry starts, if it does
  */
 record EntryEffect(
         long endPosition,
-        boolean needsCommit,
         long clockMs,
-        long attempt,
-        long committedEpoch,
+        long fence,
         LogStart logStart,
         List<StoredBatch> batches,
         List<LogEvent> events,

@@ -1,33 +1,26 @@
 package dev.gangway.log.partition;
 
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.OutputPosition;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 
-/** The fenced attempt of a job shard, its committed epoch, and the batches of later epochs, at the end of the log. */
+/** The fence of a job shard and the positions of its partitions, at the end of the log. */
 public final class JobProgress {
-    private final Map<Integer, Long> nextSequenceByMember = new HashMap<>();
-    private List<UndecidedBatch> undecidedBatches = new ArrayList<>();
-    private long attempt;
-    private long committedEpoch;
+    /** The topic id, the partition and the end position of a stored range. */
+    public static final int RANGE_BYTES = 2 * Integer.BYTES + OutputPosition.BYTES;
+
+    private final UndecidedBatches undecidedBatches = new UndecidedBatches();
+    /** By the partition's number in {@link PartitionTable}. */
+    private final List<OutputPosition> positions = new ArrayList<>();
+
+    private long fence;
     private boolean dataLost;
-    private long[] lastEpochBySlot = new long[0];
 
-    private record UndecidedBatch(long epoch, StoredBatch batch) {}
-
-    public long getAttempt() {
-        return attempt;
-    }
-
-    public long getCommittedEpoch() {
-        return committedEpoch;
-    }
-
-    public long getNextSequence(int memberIndex) {
-        return nextSequenceByMember.getOrDefault(memberIndex, 0L);
+    public long getFence() {
+        return fence;
     }
 
     /** Whether the shard has provably lost a committed epoch. It stays so. */
@@ -35,88 +28,75 @@ public final class JobProgress {
         return dataLost;
     }
 
-    /** Whether the partition has an undecided batch of a later epoch, behind which a commit would leave a gap. */
-    public boolean hasLaterEpoch(int slot, long epoch) {
-        return slot < lastEpochBySlot.length && lastEpochBySlot[slot] > Math.max(epoch, committedEpoch);
+    public OutputPosition getPosition(int slot) {
+        return slot < positions.size() ? positions.get(slot) : OutputPosition.MIN;
     }
 
-    /** The position of the oldest undecided batch, or {@code fallback}. */
-    long findOldestUndecidedPosition(long fallback) {
-        return undecidedBatches.isEmpty()
-                ? fallback
-                : undecidedBatches.get(0).batch.position();
+    /** The first barrier that no partition has passed. */
+    public long findEndWatermark() {
+        return positions.isEmpty() ? Watermarks.MIN : Collections.max(positions).roundUpToStep();
     }
 
-    void addBatches(ByteBuf body, long entryPosition, PartitionTable partitions) {
-        long epoch = body.readLong();
-        nextSequenceByMember.merge(body.readInt(), 1L, Long::sum);
-        for (int batchCount = body.readInt(); batchCount > 0; batchCount--) {
-            addBatch(epoch, partitions.addBatch(body, entryPosition));
+    UndecidedBatches getUndecidedBatches() {
+        return undecidedBatches;
+    }
+
+    List<StoredBatch> addRanges(ByteBuf body, long entryPosition, PartitionTable partitions) {
+        ByteBuf ranges = body.readSlice(body.readInt() * RANGE_BYTES);
+        List<StoredBatch> batches = new ArrayList<>();
+        while (body.isReadable()) {
+            batches.add(partitions.decideBatch(partitions.addBatch(body, entryPosition)));
+        }
+        while (ranges.isReadable()) {
+            int slot = partitions.findSlot(ranges.readInt(), ranges.readInt());
+            while (positions.size() <= slot) {
+                positions.add(OutputPosition.MIN);
+            }
+            positions.set(slot, OutputPosition.readFrom(ranges));
+        }
+        return batches;
+    }
+
+    /** Returns the batches of earlier formats that the fence commits. */
+    List<StoredBatch> applyFence(ByteBuf body, PartitionTable partitions, int formatVersion) {
+        fence = body.readLong();
+        List<StoredBatch> decidedBatches = undecidedBatches.commitEpoch(body.readLong(), partitions);
+        undecidedBatches.discardBatches(partitions);
+        dataLost |= body.readBoolean();
+        if (formatVersion >= 4) {
+            addMissingPositions(partitions.copyDecidedBounds());
+        }
+        return decidedBatches;
+    }
+
+    /** A partition of an earlier format has every row below its last timestamp, unless that was raised to 0. */
+    private void addMissingPositions(PartitionBounds bounds) {
+        for (int slot = positions.size(); slot < bounds.getSlotCount(); slot++) {
+            long timestampMs = bounds.getMaxTimestampMs(slot);
+            positions.add(timestampMs > 0 ? OutputPosition.atTime(timestampMs) : OutputPosition.MIN);
         }
     }
 
-    private void addBatch(long epoch, StoredBatch batch) {
-        undecidedBatches.add(new UndecidedBatch(epoch, batch));
-        if (batch.slot() >= lastEpochBySlot.length) {
-            lastEpochBySlot = Arrays.copyOf(lastEpochBySlot, 2 * batch.slot() + 1);
-        }
-        lastEpochBySlot[batch.slot()] = epoch;
-    }
-
-    /** Returns the batches that the commit decides, in log order. */
-    List<StoredBatch> commitEpoch(long epoch, PartitionTable partitions) {
-        committedEpoch = epoch;
-        List<StoredBatch> decidedBatches = new ArrayList<>();
-        List<UndecidedBatch> remainingBatches = new ArrayList<>();
-        for (UndecidedBatch undecided : undecidedBatches) {
-            if (undecided.epoch <= epoch) {
-                decidedBatches.add(partitions.decideBatch(undecided.batch));
-            } else {
-                remainingBatches.add(undecided);
+    static JobProgress readFrom(ByteBuf input, int formatVersion) {
+        JobProgress progress = new JobProgress();
+        progress.fence = input.readLong();
+        if (formatVersion < 4) {
+            input.skipBytes(Long.BYTES); // committed epoch
+            progress.dataLost = input.readBoolean();
+            input.skipBytes(input.readInt() * (Integer.BYTES + Long.BYTES)); // each member's sequence number
+        } else {
+            progress.dataLost = input.readBoolean();
+            for (int count = input.readInt(); count > 0; count--) {
+                progress.positions.add(OutputPosition.readFrom(input));
             }
         }
-        undecidedBatches = remainingBatches;
-        return decidedBatches;
-    }
-
-    /**
-     * Commits the previous attempt up to the base epoch, discards its other batches, and returns the committed ones.
-     */
-    List<StoredBatch> fenceAttempt(ByteBuf body, PartitionTable partitions) {
-        attempt = body.readLong();
-        List<StoredBatch> decidedBatches = commitEpoch(body.readLong(), partitions);
-        dataLost |= body.readBoolean();
-        Arrays.fill(lastEpochBySlot, 0);
-        undecidedBatches.clear();
-        partitions.discardUndecidedBatches();
-        nextSequenceByMember.clear();
-        return decidedBatches;
-    }
-
-    static JobProgress readFrom(ByteBuf input) {
-        JobProgress progress = new JobProgress();
-        progress.attempt = input.readLong();
-        progress.committedEpoch = input.readLong();
-        progress.dataLost = input.readBoolean();
-        for (int memberCount = input.readInt(); memberCount > 0; memberCount--) {
-            progress.nextSequenceByMember.put(input.readInt(), input.readLong());
-        }
-        for (int batchCount = input.readInt(); batchCount > 0; batchCount--) {
-            progress.addBatch(input.readLong(), StoredBatch.readFrom(input));
-        }
+        progress.undecidedBatches.readBatches(input);
         return progress;
     }
 
     void writeTo(ByteBuf output) {
-        output.writeLong(attempt)
-                .writeLong(committedEpoch)
-                .writeBoolean(dataLost)
-                .writeInt(nextSequenceByMember.size());
-        nextSequenceByMember.forEach(
-                (member, sequence) -> output.writeInt(member).writeLong(sequence));
-        output.writeInt(undecidedBatches.size());
-        for (UndecidedBatch undecided : undecidedBatches) {
-            undecided.batch.writeTo(output.writeLong(undecided.epoch));
-        }
+        output.writeLong(fence).writeBoolean(dataLost).writeInt(positions.size());
+        positions.forEach(position -> position.writeTo(output));
+        undecidedBatches.writeTo(output);
     }
 }

@@ -18,7 +18,7 @@ public final class ShardIndex {
     private LogStart logStart = LogStart.createInitial();
     private long batchCount;
     private long clockMs;
-    private long attempt;
+    private long fence;
 
     void applyEffect(EntryEffect effect) {
         SegmentIndex newSegment = effect.newSegment();
@@ -32,7 +32,7 @@ public final class ShardIndex {
         addEvents(effect.events());
         batchCount += effect.batches().size();
         clockMs = effect.clockMs();
-        attempt = effect.attempt();
+        fence = effect.fence();
         logStart = effect.logStart();
         if (segments.get(0).getBasePosition() < logStart.indexPosition()) {
             removeTrimmedSegments();
@@ -194,7 +194,7 @@ public final class ShardIndex {
         return clockMs;
     }
 
-    public long getAttempt() {
-        return attempt;
+    public long getFence() {
+        return fence;
     }
 }

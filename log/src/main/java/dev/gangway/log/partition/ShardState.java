@@ -38,32 +38,23 @@ public final class ShardState {
                     restoreSnapshot(body, Envelope.getVersion(entry));
                 }
                 newSegment = new SegmentIndex(
-                        position, job.findOldestUndecidedPosition(position), partitions.copyDecidedBounds());
+                        position,
+                        job.getUndecidedBatches().findOldestPosition(position),
+                        partitions.copyDecidedBounds());
             }
             case INPUT_BATCHES -> batches = addInputBatches(body, position);
             case EVENTS -> events = readEvents(body, Entries.getClockMs(entry), Envelope.getVersion(entry));
-            case JOB_BATCHES -> job.addBatches(body, position, partitions);
-            case FENCE -> batches = job.fenceAttempt(body, partitions);
-            case COMMIT -> batches = job.commitEpoch(body.readLong(), partitions);
+            case JOB_RANGES -> batches = job.addRanges(body, position, partitions);
+            case FENCE -> batches = job.applyFence(body, partitions, Envelope.getVersion(entry));
+            case JOB_BATCHES -> job.getUndecidedBatches().addBatches(body, position, partitions);
+            case COMMIT -> batches = job.getUndecidedBatches().commitEpoch(body.readLong(), partitions);
             case TRIM -> logStart = LogStart.readFrom(body);
             case CLOCK, JOIN -> {}
         }
         terms = terms.addEntry(Entries.getTerm(entry), position);
         clockMs = Entries.getClockMs(entry);
         endPosition = position + entry.readableBytes();
-        // A job's batches stay invisible. Their COMMIT only repeats a decision that is durable in the coordinators,
-        // which made it after a quorum had synced the batches.
-        boolean needsCommit = type != EntryType.JOB_BATCHES && type != EntryType.COMMIT;
-        return new EntryEffect(
-                endPosition,
-                needsCommit,
-                clockMs,
-                job.getAttempt(),
-                job.getCommittedEpoch(),
-                logStart,
-                batches,
-                events,
-                newSegment);
+        return new EntryEffect(endPosition, clockMs, job.getFence(), logStart, batches, events, newSegment);
     }
 
     private List<StoredBatch> addInputBatches(ByteBuf body, long entryPosition) {
@@ -113,7 +104,7 @@ public final class ShardState {
         terms = TermHistory.readFrom(input);
         partitions = PartitionTable.readFrom(input);
         producers = ProducerTable.readFrom(input, formatVersion);
-        job = JobProgress.readFrom(input);
+        job = JobProgress.readFrom(input, formatVersion);
         logStart = LogStart.readFrom(input);
     }
 

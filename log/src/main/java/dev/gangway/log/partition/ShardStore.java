@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log with everything derived from it. An entry changes the {@link ShardState} when it is appended, and
- * the {@link ShardIndex}, in log order, once it is committed or {@linkplain EntryEffect#needsCommit needs no commit}. A
+ * the {@link ShardIndex}, in log order, once it is committed. A
  * truncation replaces the whole store.
  */
 public final class ShardStore {
@@ -25,7 +25,6 @@ public final class ShardStore {
     private final ShardIndex index = new ShardIndex();
     private final StoredBatchReader reader;
     private final Deque<EntryEffect> uncommittedEffects = new ArrayDeque<>();
-    private final Deque<EntryEffect> unindexedEffects = new ArrayDeque<>();
 
     /** Sealed segments without an index file, ascending. An index file implies a committed and synced segment. */
     private final Deque<SegmentIndex> unwrittenSegments = new ArrayDeque<>();
@@ -35,7 +34,7 @@ public final class ShardStore {
     private long[][] spareRunArrays = new long[0][];
     private long commitPosition;
     private long tailPosition;
-    private long replicatedEpoch;
+
     private boolean invalidSuffix;
     private boolean writingIndex;
     private boolean closed;
@@ -60,7 +59,6 @@ public final class ShardStore {
         }
         replayEntry(entry);
         log.appendEntry(entry);
-        indexEffects();
     }
 
     /** Keeps the segments that have an index file. The rest of the log before {@code position} becomes a gap. */
@@ -86,9 +84,7 @@ public final class ShardStore {
 
     /** Applies an entry without writing it. */
     void replayEntry(ByteBuf entry) {
-        EntryEffect effect = state.applyEntry(entry);
-        uncommittedEffects.add(effect);
-        unindexedEffects.add(effect);
+        uncommittedEffects.add(state.applyEntry(entry));
     }
 
     /**
@@ -128,16 +124,6 @@ public final class ShardStore {
         while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
             EntryEffect effect = uncommittedEffects.removeFirst();
             commitPosition = effect.endPosition();
-            replicatedEpoch = effect.committedEpoch();
-        }
-        indexEffects();
-    }
-
-    private void indexEffects() {
-        while (!unindexedEffects.isEmpty()
-                && (unindexedEffects.getFirst().endPosition() <= commitPosition
-                        || !unindexedEffects.getFirst().needsCommit())) {
-            EntryEffect effect = unindexedEffects.removeFirst();
             if (effect.newSegment() != null) {
                 sealOpenSegment();
                 openSegment = effect.newSegment();
@@ -258,14 +244,6 @@ public final class ShardStore {
 
     public long getCommitPosition() {
         return commitPosition;
-    }
-
-    /**
-     * The newest epoch whose commit a quorum has synced. The index has all of its batches. Of a later epoch, a deposed
-     * leader may show only a prefix.
-     */
-    public long getReplicatedEpoch() {
-        return replicatedEpoch;
     }
 
     public ShardLog getLog() {

@@ -6,11 +6,5 @@ public enum FlushPolicy {
     IMMEDIATE,
 
     /** When the interval after the previous flush has passed. */
-    AFTER_INTERVAL,
-
-    /** After the maximum interval, because an entry that flushes immediately is expected sooner. */
-    AFTER_MAX_INTERVAL,
-
-    /** At the node's next tick, because no row waits for the entry. */
-    AT_TICK
+    AFTER_INTERVAL
 }

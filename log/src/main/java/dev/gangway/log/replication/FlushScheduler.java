@@ -16,7 +16,7 @@ final class FlushScheduler {
     private final Runnable flush;
     private EventLoop.@Nullable Timer timer;
     private boolean taskSubmitted;
-    private boolean flushAtTick;
+
     private int deferrableEntryCount;
     private long nextFlushNs;
 
@@ -31,20 +31,12 @@ final class FlushScheduler {
         switch (policy) {
             case IMMEDIATE -> submitFlush();
             case AFTER_INTERVAL -> deferFlush(nextFlushNs - loop.getNanoTime());
-            case AFTER_MAX_INTERVAL -> deferFlush(MAX_INTERVAL_NS);
-            case AT_TICK -> flushAtTick = true;
-        }
-    }
-
-    void handleTick() {
-        if (flushAtTick) {
-            submitFlush();
         }
     }
 
     private void deferFlush(long delayNs) {
         deferrableEntryCount++;
-        flushAtTick = false;
+
         if (taskSubmitted || timer != null) {
             return;
         }
@@ -67,7 +59,7 @@ final class FlushScheduler {
     }
 
     private void runFlush() {
-        flushAtTick = false;
+
         timer = null;
         taskSubmitted = false;
         nextFlushNs = loop.getNanoTime() + Math.min(MAX_INTERVAL_NS, deferrableEntryCount * INTERVAL_PER_ENTRY_NS);

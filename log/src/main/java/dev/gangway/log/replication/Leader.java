@@ -99,7 +99,6 @@ public final class Leader {
     }
 
     void handleTick() {
-        flushes.handleTick();
         links.forEach(FollowerLink::handleTick);
         if (adoption != null) {
             adoption.handleTick();

@@ -312,7 +312,7 @@ public final class Replica implements ShardLog.Listener {
                 || report.state() != getState()
                 || (report.progress().missingBytes() == 0 && getMissingBytes() > 0)
                 || (servedStore != null
-                        && report.fencedAttempt() != servedStore.getIndex().getAttempt());
+                        && report.fence() != servedStore.getIndex().getFence());
     }
 
     /** Null unless this replica is the elected leader. */
@@ -340,8 +340,8 @@ public final class Replica implements ShardLog.Listener {
                 promisedTerm >>> ELECTION_COUNT_BITS,
                 getState(),
                 Math.max(diskStalledMs, leader == null ? 0 : leader.getStalledMs()),
-                servedStore == null ? 0 : servedStore.getIndex().getAttempt(),
-                servedStore == null ? 0 : servedStore.getReplicatedEpoch(),
+                servedStore == null ? 0 : servedStore.getIndex().getFence(),
+                servedStore == null ? 0 : servedStore.getState().getJob().findEndWatermark(),
                 getSizeBytes(),
                 createProgress(),
                 new RecoveryReport(

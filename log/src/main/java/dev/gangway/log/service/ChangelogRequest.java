@@ -8,7 +8,7 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import java.util.List;
 
-/** A worker's changelog read. It waits until a quorum has synced the attempt's fence and the epoch's commit. */
+/** A worker's changelog read. It waits while this node is being elected. */
 record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responder responder)
         implements WaitingRequests.Request {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
@@ -24,9 +24,6 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
             return true;
         }
         ShardStore store = leader.getStore();
-        if (store.getIndex().getAttempt() < request.attempt() || store.getReplicatedEpoch() < request.epoch()) {
-            return false;
-        }
         if (store.getState().getJob().isDataLost()) {
             responder.sendDataLost(leader, request.shardId());
         } else {
@@ -61,8 +58,7 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
 
     @Override
     public void rejectRequest() {
-        responder.sendRetry("this node does not serve shardId=" + request.shardId() + " for attempt="
-                + request.attempt() + " and epoch=" + request.epoch());
+        responder.sendNotLeader(request.shardId());
     }
 
     @Override

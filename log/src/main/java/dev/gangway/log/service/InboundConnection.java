@@ -9,7 +9,6 @@ import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one connection to the node's internal port: a worker's requests, or another log node's messages. */
@@ -67,7 +66,7 @@ final class InboundConnection implements Connection.Listener {
     }
 
     private void handleAppend(LogRequest.Append request, ByteBuf payload, Responder responder) {
-        JobWriter.validatePayload(request, payload);
+        JobWriter.validatePayload(request.ranges(), payload);
         Shard shard = shards.findShard(request.shardId());
         if (shard == null) {
             responder.sendNotLeader(request.shardId());
@@ -79,7 +78,9 @@ final class InboundConnection implements Connection.Listener {
 
     private void handleFetchChangelog(LogRequest.FetchChangelog request, Responder responder) {
         Shard shard = shards.findShard(request.shardId());
-        if (shard == null || !shard.hasPartition(request.topicId(), request.partition())) {
+        if (shard == null
+                || node.getTopology().version() < request.topologyVersion()
+                || !shard.hasPartition(request.topicId(), request.partition())) {
             responder.sendNotLeader(request.shardId());
         } else {
             shard.getWaitingRequests().submitRequest(new ChangelogRequest(shard, request, responder));
@@ -96,13 +97,7 @@ final class InboundConnection implements Connection.Listener {
             responder.sendNotLeader(request.shardId());
             return;
         }
-        Objects.requireNonNull(shard.getInputWriter()).refreshClock(committed -> {
-            if (committed) {
-                InputRequests.fetchInput(leader, request, responder);
-            } else {
-                responder.sendNotLeader(request.shardId());
-            }
-        });
+        shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
     }
 
     private void handleResolveOffsets(LogRequest.ResolveOffsets request, Responder responder) {

@@ -130,7 +130,8 @@ final class InputRequests {
     /** The offsets fix what a job reads, so they come from a confirmed leader, after every earlier trim. */
     static void resolveOffsets(Leader leader, LogRequest.ResolveOffsets request, Responder responder) {
         if (request.partitions().length == 0) {
-            responder.sendResponse(new LogResponse.Offsets(request.requestId(), new long[0], new long[0]));
+            responder.sendResponse(
+                    new LogResponse.Offsets(request.requestId(), new long[0], new long[0], Long.MIN_VALUE));
             return;
         }
         leader.confirmLeadership(confirmed -> {
@@ -156,7 +157,8 @@ final class InputRequests {
                             index -> results.get(index).isEmpty()
                                     ? endOffsets[index]
                                     : results.get(index).get(0).baseOffset());
-                    responder.sendResponse(new LogResponse.Offsets(request.requestId(), offsets, endOffsets));
+                    responder.sendResponse(new LogResponse.Offsets(
+                            request.requestId(), offsets, endOffsets, findDeletedThroughMs(store, request)));
                 });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
@@ -165,5 +167,13 @@ final class InputRequests {
             store.getReader()
                     .findFirstBatch(slot, request.timestampMs(), batches -> collector.setResult(resultIndex, batches));
         }
+    }
+
+    private static long findDeletedThroughMs(ShardStore store, LogRequest.ResolveOffsets request) {
+        return Arrays.stream(request.partitions())
+                .map(partition -> store.getState().getPartitions().findSlot(request.topicId(), partition))
+                .mapToLong(slot -> store.getIndex().getLogStart().bounds().getMaxTimestampMs(slot))
+                .max()
+                .orElseThrow();
     }
 }

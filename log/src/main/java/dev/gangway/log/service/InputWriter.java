@@ -21,7 +21,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -32,7 +31,6 @@ import java.util.stream.IntStream;
  * event's time is above that of every earlier entry, and no reader sees a time inside a fault before its event.
  */
 final class InputWriter {
-    private static final long MAX_CLOCK_AGE_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private final LocalNode node;
     private final Leader leader;
@@ -44,8 +42,6 @@ final class InputWriter {
     private final ProducerMonitor producers;
 
     private final List<Long> closedProducerIds = new ArrayList<>();
-    private long lastAdvanceNs;
-    private boolean refreshing;
 
     private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
 
@@ -65,7 +61,6 @@ final class InputWriter {
         if (hasRecords(topic, shardId)) {
             faults.recordAppend();
         }
-        lastAdvanceNs = node.getNanoTime() - MAX_CLOCK_AGE_NS;
     }
 
     private boolean hasRecords(TopicInfo topic, int shardId) {
@@ -189,7 +184,7 @@ final class InputWriter {
             closedProducerIds.clear();
             leader.appendEntry(entry, timeMs, FlushPolicy.IMMEDIATE);
         }
-        lastAdvanceNs = node.getNanoTime();
+
         return timeMs;
     }
 
@@ -209,22 +204,18 @@ final class InputWriter {
     }
 
     /**
-     * Runs {@code fetch} once the committed clock is fresh. Without recent batches that takes a clock entry, which all
-     * fetches of an epoch share. So a lightly loaded shard syncs once per epoch, and not at all without readers.
+     * Writes a clock entry if the clock has reached {@code minClockMs} and no entry has. So a lightly loaded shard syncs
+     * once for each barrier, and not at all without readers.
+     *
+     * @return the time after which to call again; 0 if the log has such an entry
      */
-    void refreshClock(Leader.CommitCallback fetch) {
-        if (!leader.hasUncommittedEntries() && node.getNanoTime() - lastAdvanceNs >= MAX_CLOCK_AGE_NS) {
+    long advanceClockTo(long minClockMs) {
+        if (state.getClockMs() < minClockMs && clock.getTimeMs() >= minClockMs && leader.isElected()) {
             long timeMs = advanceClock();
             if (timeMs > state.getClockMs()) {
-                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.IMMEDIATE);
+                leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.AFTER_INTERVAL);
             }
-            refreshing = true;
-            leader.awaitCommit(committed -> refreshing = false);
         }
-        if (refreshing) {
-            leader.awaitCommit(fetch);
-        } else {
-            fetch.onResult(true);
-        }
+        return state.getClockMs() >= minClockMs ? 0 : Math.max(1, minClockMs - clock.getTimeMs());
     }
 }

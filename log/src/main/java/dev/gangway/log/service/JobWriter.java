@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.partition.JobProgress;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardState;
 import dev.gangway.log.partition.StoredBatchReader;
@@ -7,23 +8,25 @@ import dev.gangway.log.replication.FlushPolicy;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Builds the entries of a job's shard during one term: workers' batches, fences and epoch commits. */
+/** Builds the entries of a job's shard during one term: workers' ranges and the coordinator's fences. */
 final class JobWriter {
 
-    private static final int MAX_BODY_BYTES = Entries.MAX_BYTES - Entries.HEADER_BYTES - 2 * Long.BYTES;
+    private static final int MAX_BODY_BYTES = Entries.MAX_BYTES - Entries.HEADER_BYTES;
 
     private final Leader leader;
     private final ShardState state;
     private final MedianClock clock;
-
-    private EpochAppendCounter appends = new EpochAppendCounter();
 
     JobWriter(Leader leader, MedianClock clock) {
         this.leader = leader;
@@ -31,79 +34,104 @@ final class JobWriter {
         state = leader.getStore().getState();
     }
 
-    /** Appends the coordinator's decisions that the log lacks. */
-    void applyCommit(JobCommit commit) {
-        if (commit.attempt() > state.getJob().getAttempt()) {
-            // An attempt commits nothing before its fence is replicated, so a commit without a fence proves a loss.
-            boolean dataLost = commit.committedEpoch() > commit.baseEpoch()
-                    || (state.getJob().getAttempt() == 0 && commit.baseEpoch() > 0);
+    /** Appends the fence unless the log has it. */
+    void applyFence(JobFence fence) {
+        long storedFence = state.getJob().getFence();
+        if (fence.number() > storedFence) {
+            boolean dataLost = fence.confirmed() || (storedFence == 0 && fence.baseEpoch() > 0);
             appendEntry(
                     leader.allocateEntry(EntryType.FENCE, 2 * Long.BYTES + 1)
-                            .writeLong(commit.attempt())
-                            .writeLong(commit.baseEpoch())
+                            .writeLong(fence.number())
+                            .writeLong(fence.baseEpoch())
                             .writeBoolean(dataLost),
                     FlushPolicy.IMMEDIATE);
-            appends = new EpochAppendCounter();
-        }
-        if (commit.attempt() == state.getJob().getAttempt()
-                && commit.committedEpoch() > state.getJob().getCommittedEpoch()) {
-            appendEntry(
-                    leader.allocateEntry(EntryType.COMMIT, Long.BYTES).writeLong(commit.committedEpoch()),
-                    FlushPolicy.AT_TICK);
-            appends.recordCommit(commit.committedEpoch());
         }
     }
 
-    /** Appends the validated batches of the fenced attempt's next sequence. Does not release {@code payload}. */
-    void appendBatches(LogRequest.Append request, ByteBuf payload) {
-        int batchCount = request.partitions().length;
-        ByteBuf entry = leader.allocateEntry(
-                EntryType.JOB_BATCHES,
-                2 * Long.BYTES + batchCount * PartitionTable.BATCH_PREFIX_BYTES + payload.readableBytes());
-        entry.writeLong(request.epoch()).writeInt(request.memberIndex()).writeInt(batchCount);
-        LongObjectHashMap<Long> nextOffsetByKey = new LongObjectHashMap<>(2 * batchCount);
-        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
-            int topicId = request.topicIds()[batchIndex];
-            int partition = request.partitions()[batchIndex];
-            int index = entry.writeInt(topicId).writeInt(partition).writerIndex();
-            entry.writeBytes(payload, RecordBatches.getSize(payload, payload.readerIndex()));
-            long key = PartitionTable.toKey(topicId, partition);
-            Long repeatedOffset = nextOffsetByKey.get(key);
-            PartitionTable partitions = state.getPartitions();
-            long baseOffset = repeatedOffset != null
-                    ? repeatedOffset
-                    : partitions.getNextOffset(partitions.findSlot(topicId, partition));
-            entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
-            entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
-            nextOffsetByKey.put(
-                    key, Long.valueOf(baseOffset + entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1));
-        }
-        appendEntry(entry, appends.recordAppend(request.epoch()));
-    }
-
-    /** Throws unless {@code payload} is exactly one intact batch for each partition of the request. */
-    static void validatePayload(LogRequest.Append request, ByteBuf payload) {
-        int batchCount = request.partitions().length;
-        if (payload.readableBytes() + (long) batchCount * PartitionTable.BATCH_PREFIX_BYTES > MAX_BODY_BYTES) {
-            throw new MalformedFrameException(
-                    "append of " + payload.readableBytes() + " bytes exceeds " + MAX_BODY_BYTES);
-        }
-        int index = payload.readerIndex();
-        for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
-            int remainingBytes = payload.writerIndex() - index;
-            int size = remainingBytes < RecordBatches.HEADER_BYTES ? 0 : RecordBatches.getSize(payload, index);
-            if (size < RecordBatches.HEADER_BYTES
-                    || size > remainingBytes
-                    || payload.getByte(index + RecordBatches.MAGIC_OFFSET) != RecordBatches.MAGIC
-                    || payload.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) < 0
-                    || payload.getInt(index + RecordBatches.CRC_OFFSET) != RecordBatches.computeCrc(payload, index)) {
-                throw new MalformedFrameException("append has an invalid record batch at batchIndex=" + batchIndex);
+    /**
+     * Appends, as one entry, the validated ranges that continue their partitions, and returns the others. Does not
+     * release {@code payload}.
+     */
+    List<LogResponse.Refusal> appendRanges(List<LogRequest.Range> ranges, ByteBuf payload) {
+        List<LogResponse.Refusal> refusals = new ArrayList<>(0);
+        List<AcceptedRange> accepted = new ArrayList<>(ranges.size());
+        PartitionTable partitions = state.getPartitions();
+        for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
+            LogRequest.Range range = ranges.get(rangeIndex);
+            ByteBuf batches = payload.readSlice(range.byteCount());
+            int slot = partitions.findSlot(range.topicId(), range.partition());
+            OutputPosition position = state.getJob().getPosition(slot);
+            if (range.continuesAt(position)) {
+                accepted.add(new AcceptedRange(range, batches, partitions.getNextOffset(slot)));
+            } else {
+                refusals.add(new LogResponse.Refusal(rangeIndex, position));
             }
-            index += size;
+        }
+        if (!accepted.isEmpty()) {
+            int headerBytes =
+                    Integer.BYTES + accepted.size() * (JobProgress.RANGE_BYTES + PartitionTable.BATCH_PREFIX_BYTES);
+            ByteBuf entry = leader.allocateEntry(EntryType.JOB_RANGES, headerBytes + payload.readerIndex())
+                    .writeInt(accepted.size());
+            accepted.forEach(range -> range.writeHeader(entry));
+            accepted.forEach(range -> range.writeBatches(entry));
+            appendEntry(entry, FlushPolicy.AFTER_INTERVAL);
+        }
+        return refusals;
+    }
+
+    private record AcceptedRange(LogRequest.Range range, ByteBuf batches, long firstOffset) {
+        void writeHeader(ByteBuf entry) {
+            range.end().writeTo(entry.writeInt(range.topicId()).writeInt(range.partition()));
+        }
+
+        void writeBatches(ByteBuf entry) {
+            long baseOffset = firstOffset;
+            while (batches.isReadable()) {
+                int index = entry.writeInt(range.topicId())
+                        .writeInt(range.partition())
+                        .writerIndex();
+                entry.writeBytes(batches, RecordBatches.getSize(batches, batches.readerIndex()));
+                entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
+                entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
+                baseOffset += entry.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
+            }
+        }
+    }
+
+    /** Throws unless each range advances another partition, and {@code payload} is exactly their intact batches. */
+    static void validatePayload(List<LogRequest.Range> ranges, ByteBuf payload) {
+        LongObjectHashMap<LogRequest.Range> rangesByKey = new LongObjectHashMap<>(2 * ranges.size());
+        long bodyBytes = Integer.BYTES + (long) ranges.size() * JobProgress.RANGE_BYTES + payload.readableBytes();
+        int index = payload.readerIndex();
+        for (LogRequest.Range range : ranges) {
+            if (range.byteCount() <= 0
+                    || range.byteCount() > payload.writerIndex() - index
+                    || !range.start().isBefore(range.end())
+                    || rangesByKey.put(PartitionTable.toKey(range.topicId(), range.partition()), range) != null) {
+                throw new MalformedFrameException("append has an empty, truncated or repeated range=" + range);
+            }
+            for (int end = index + range.byteCount(); index < end; bodyBytes += PartitionTable.BATCH_PREFIX_BYTES) {
+                index += validateBatch(payload, index, end - index);
+            }
         }
         if (index != payload.writerIndex()) {
-            throw new MalformedFrameException("append has bytes after its batchCount=" + batchCount + " batches");
+            throw new MalformedFrameException("append has bytes after its rangeCount=" + ranges.size() + " ranges");
+        } else if (bodyBytes > MAX_BODY_BYTES) {
+            throw new MalformedFrameException("append of " + bodyBytes + " bytes exceeds " + MAX_BODY_BYTES);
         }
+    }
+
+    /** Returns the size of the batch. */
+    private static int validateBatch(ByteBuf payload, int index, int remainingBytes) {
+        int size = remainingBytes < RecordBatches.HEADER_BYTES ? 0 : RecordBatches.getSize(payload, index);
+        if (size < RecordBatches.HEADER_BYTES
+                || size > remainingBytes
+                || payload.getByte(index + RecordBatches.MAGIC_OFFSET) != RecordBatches.MAGIC
+                || payload.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) < 0
+                || payload.getInt(index + RecordBatches.CRC_OFFSET) != RecordBatches.computeCrc(payload, index)) {
+            throw new MalformedFrameException("append has an invalid record batch at index=" + index);
+        }
+        return size;
     }
 
     private void appendEntry(ByteBuf entry, FlushPolicy flushPolicy) {

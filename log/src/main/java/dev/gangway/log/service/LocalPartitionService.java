@@ -134,14 +134,8 @@ final class LocalPartitionService implements PartitionService {
 
     private static void readBatches(Leader leader, int slot, long offset, int maxBytes, Consumer<ReadResult> callback) {
         ShardIndex index = leader.getStore().getIndex();
-        if (offset < index.getStartOffset(slot)
-                || offset > leader.getStore().getState().getPartitions().getNextOffset(slot)) {
+        if (offset < index.getStartOffset(slot) || offset > index.getEndOffset(slot)) {
             callback.accept(new ReadResult(Status.OFFSET_OUT_OF_RANGE, Unpooled.EMPTY_BUFFER));
-            return;
-        }
-        if (offset > index.getEndOffset(slot)) {
-            // Another leader may have shown these batches, after a commit that has not reached this one.
-            callback.accept(new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER));
             return;
         }
         leader.getStore()

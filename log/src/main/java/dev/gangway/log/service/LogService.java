@@ -102,9 +102,7 @@ public final class LogService implements CoordinatorSession.Listener {
 
     @Override
     public void onMessage(CoordinatorMessage message) {
-        if (message instanceof CoordinatorMessage.Committed committed) {
-            shards.applyCommit(committed.commit());
-        } else if (message instanceof CoordinatorMessage.LogAssignment assignment) {
+        if (message instanceof CoordinatorMessage.LogAssignment assignment) {
             applyAssignment(assignment);
         } else if (message instanceof CoordinatorMessage.Reply reply) {
             coordinatorRequests.completeRequest(reply);

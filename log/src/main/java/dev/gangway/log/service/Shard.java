@@ -6,7 +6,7 @@ import dev.gangway.log.replication.ReadOffset;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.log.storage.ShardFiles;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -30,7 +30,7 @@ final class Shard {
     private final WaitingRequests waitingRequests;
     private List<TopicInfo> topics = List.of();
     private RetentionPolicy retention;
-    private @Nullable JobCommit jobCommit;
+    private @Nullable JobFence jobFence;
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
     private @Nullable JobWriter jobWriter;
@@ -76,12 +76,10 @@ final class Shard {
                 .toList();
     }
 
-    /** Ignores a commit that is older than the newest known one. */
-    void applyCommit(JobCommit commit) {
-        if (jobCommit == null
-                || commit.attempt() > jobCommit.attempt()
-                || (commit.attempt() == jobCommit.attempt() && commit.committedEpoch() > jobCommit.committedEpoch())) {
-            jobCommit = commit;
+    /** Ignores a fence that is older than the newest known one. */
+    void applyFence(JobFence fence) {
+        if (!fence.equals(jobFence) && (jobFence == null || fence.number() >= jobFence.number())) {
+            jobFence = fence;
             handleChange();
         }
     }
@@ -100,8 +98,8 @@ final class Shard {
                     : null;
             jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
         }
-        if (jobWriter != null && jobCommit != null && getServingLeader() != null) {
-            jobWriter.applyCommit(jobCommit);
+        if (jobWriter != null && jobFence != null && getServingLeader() != null) {
+            jobWriter.applyFence(jobFence);
         }
         waitingRequests.retryRequests();
         changeListener.accept(this);

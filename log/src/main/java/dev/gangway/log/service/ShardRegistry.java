@@ -9,7 +9,7 @@ import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.protocol.cluster.InputEnd;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -115,7 +115,7 @@ final class ShardRegistry implements PeerHandler.Node {
             }
         }
         closedShardIds.retainAll(topology.shards().stream().map(ShardInfo::id).collect(Collectors.toSet()));
-        assignment.jobs().forEach(this::applyCommit);
+        assignment.fences().forEach(this::applyFence);
         divideCache();
     }
 
@@ -164,10 +164,10 @@ final class ShardRegistry implements PeerHandler.Node {
         }));
     }
 
-    void applyCommit(JobCommit commit) {
+    private void applyFence(JobFence fence) {
         for (Shard shard : shards.values()) {
-            if (shard.getInfo().jobId() == commit.jobId()) {
-                shard.applyCommit(commit);
+            if (shard.getInfo().jobId() == fence.jobId()) {
+                shard.applyFence(fence);
             }
         }
     }

@@ -4,7 +4,7 @@ import dev.gangway.log.replication.LocalNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Workers' requests that wait for one shard's election, fence or commit. They are tried again in arrival order. */
+/** Workers' requests that wait for one shard's election, fence or clock. They are tried again in arrival order. */
 final class WaitingRequests {
     private static final long TIMEOUT_MS = 900;
     private static final int MAX_REQUEST_COUNT = 20_000;

@@ -14,14 +14,16 @@ public enum EntryType {
      * Body: a list of at most one fault report (before version 4: whether an outage precedes the entry), the ids of closed producers, then, from version 3, those of resumed and of paused ones.
      */
     EVENTS(4),
-    /** Body: epoch, member index, batch count, then topic id, partition and record batch for each. */
+    /** Versions 1 to 3. Body: epoch, member index, batch count, then topic id, partition and record batch for each. */
     JOB_BATCHES(5),
-    /** Body: attempt, base epoch, and whether the shard has lost committed epochs. */
+    /** Body: fence number, base epoch, and whether the shard has lost committed epochs. */
     FENCE(6),
-    /** Body: the committed epoch of the fenced attempt. */
+    /** Versions 1 to 3. Body: the committed epoch of the fenced attempt. */
     COMMIT(7),
     /** Body: the new start of the log. */
-    TRIM(8);
+    TRIM(8),
+    /** Body: range count; topic id, partition and end position of each; then topic id, partition and record batch of each batch. */
+    JOB_RANGES(9);
 
     final int code;
 

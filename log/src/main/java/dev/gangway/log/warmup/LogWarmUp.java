@@ -12,16 +12,15 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Consumer;
 
 /**
- * Runs the log's produce, replicate, append, commit and fetch code on sample data, so that its classes are loaded and
+ * Runs the log's produce, replicate, append and fetch code on sample data, so that its classes are loaded and
  * compiled before the first client arrives. The nodes have no socket and no file, and share no state with a real one.
  * See journal/log-warm-up.md.
  *
- * <p>A round sends one request of every producer, member and consumer, and commits the epoch once the members' appends
- * are acknowledged. An unexpected response throws on the event loop.
+ * <p>A round sends one request of every producer, member and consumer. An unexpected response throws on the event loop.
  */
 public final class LogWarmUp {
     private final Network network;
-    private final ScratchCluster cluster;
+
     private final SampleRequests requests;
     private final Connection producer;
     private final Connection consumer;
@@ -30,14 +29,13 @@ public final class LogWarmUp {
     private final Runnable completionListener;
     private int round = -1;
     private int pendingResponseCount;
-    private int pendingAppendCount;
 
-    private LogWarmUp(Network network, ScratchCluster cluster, int roundCount, Runnable completionListener) {
+    private LogWarmUp(Network network, int roundCount, Runnable completionListener) {
         this.roundCount = roundCount;
         this.completionListener = completionListener;
         this.network = network;
         requests = new SampleRequests(network.getAllocator());
-        this.cluster = cluster;
+
         producer = openConnection(ScratchCluster.LEADER.kafkaAddress(), frame -> {});
         consumer = openConnection(ScratchCluster.LEADER.kafkaAddress(), this::checkRows);
         worker = openConnection(ScratchCluster.LEADER.address(), this::handleLogResponse);
@@ -51,7 +49,7 @@ public final class LogWarmUp {
         Network network = new InMemoryNetwork(loop, allocator);
         loop.executeTask(() -> new ScratchCluster(
                         new Environment(loop, network),
-                        cluster -> new LogWarmUp(network, cluster, roundCount, completionListener).sendHandshake())
+                        () -> new LogWarmUp(network, roundCount, completionListener).sendHandshake())
                 .start());
     }
 
@@ -85,7 +83,7 @@ public final class LogWarmUp {
             sendRequest(producer, requests.encodeProduce(round, index));
         }
         sendRequest(consumer, requests.encodeKafkaFetch(round));
-        pendingAppendCount = SampleRequests.MEMBER_COUNT;
+
         for (int memberIndex = 0; memberIndex < SampleRequests.MEMBER_COUNT; memberIndex++) {
             sendRequest(worker, requests.encodeFetchInput(round, memberIndex));
             sendRequest(worker, requests.encodeFetchChangelog(round, memberIndex));
@@ -108,8 +106,6 @@ public final class LogWarmUp {
         LogResponse response = LogResponse.CODEC.decodeMessage(frame);
         if (response instanceof LogResponse.Failure failure) {
             throw new IllegalStateException("a request of round=" + round + " failed: " + failure.detail());
-        } else if (response instanceof LogResponse.Appended && --pendingAppendCount == 0) {
-            cluster.commitEpoch(round + 1);
         }
     }
 }

@@ -5,6 +5,7 @@ import static dev.gangway.log.warmup.ScratchCluster.OUTPUT_TOPIC;
 import static dev.gangway.log.warmup.ScratchCluster.PARTITION_COUNT;
 
 import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -25,7 +26,7 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.apache.kafka.common.requests.RequestUtils;
 
-/** Encodes the requests of producers, workers and a consumer. Rounds count from 0; round n writes epoch n + 1. */
+/** Encodes the requests of producers, workers and a consumer. Rounds count from 0; round n writes the rows of time n. */
 final class SampleRequests {
     static final int PRODUCER_COUNT = 4;
     static final int MEMBER_COUNT = 8;
@@ -92,7 +93,7 @@ final class SampleRequests {
         }
         return encodeKafkaRequest(
                 new FetchRequestData()
-                        .setMinBytes(1)
+                        .setMinBytes(getOutputBytes())
                         .setMaxWaitMs(FETCH_TIMEOUT_MS)
                         .setTopics(List.of(topic)),
                 11);
@@ -105,7 +106,7 @@ final class SampleRequests {
                 .mapToObj(partition -> new LogRequest.InputPosition(partition, offset, 0, MAX_FETCH_BYTES))
                 .toList();
         return LogRequest.CODEC.encodeMessage(
-                allocator, new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, positions));
+                allocator, new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, 0, positions));
     }
 
     /** Reads the member's first partition as a standby reads a changelog. */
@@ -114,22 +115,25 @@ final class SampleRequests {
         int partition = memberIndex * PARTITIONS_PER_MEMBER;
         return LogRequest.CODEC.encodeMessage(
                 allocator,
-                new LogRequest.FetchChangelog(
-                        round, topicId, topicId, partition, ScratchCluster.ATTEMPT, round, round - 2, MAX_FETCH_BYTES));
+                new LogRequest.FetchChangelog(round, topicId, topicId, partition, 1, round - 2, MAX_FETCH_BYTES));
     }
 
     ByteBuf encodeAppend(int round, int memberIndex) {
         int topicId = OUTPUT_TOPIC.id();
-        int[] partitions = streamPartitions(memberIndex).toArray();
-        int[] topicIds = streamPartitions(memberIndex).map(partition -> topicId).toArray();
-        ByteBuf frame = LogRequest.CODEC.encodeMessage(
-                allocator,
-                new LogRequest.Append(
-                        round, topicId, ScratchCluster.ATTEMPT, round + 1, memberIndex, round, topicIds, partitions));
         ByteBuf batch = createBatch(-1, round);
-        for (int index = 0; index < partitions.length; index++) {
-            frame.writeBytes(batch, 0, batch.readableBytes());
-        }
+        OutputPosition start = OutputPosition.atTime(round);
+        List<LogRequest.Range> ranges = streamPartitions(memberIndex)
+                .mapToObj(partition -> new LogRequest.Range(
+                        topicId,
+                        partition,
+                        round == 0 ? OutputPosition.MIN : start,
+                        start,
+                        OutputPosition.atTime(round + 1),
+                        batch.readableBytes()))
+                .toList();
+        ByteBuf frame = LogRequest.CODEC.encodeMessage(
+                allocator, new LogRequest.Append(round, topicId, ScratchCluster.FENCE, ranges));
+        ranges.forEach(range -> frame.writeBytes(batch, 0, batch.readableBytes()));
         return frame;
     }
 

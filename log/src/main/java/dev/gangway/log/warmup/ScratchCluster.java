@@ -3,7 +3,7 @@ package dev.gangway.log.warmup;
 import dev.gangway.log.LogNode;
 import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.kafka.KafkaEndpoint;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -21,12 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /** A leader and a follower of one input and one output topic, and the part of a coordinator that they need. */
 final class ScratchCluster {
     static final int PARTITION_COUNT = 32;
-    static final long ATTEMPT = 1;
+    static final long FENCE = 1;
     static final TopicInfo INPUT_TOPIC = createTopic(1, TopicKind.INPUT);
     static final TopicInfo OUTPUT_TOPIC = createTopic(2, TopicKind.OUTPUT);
     static final LogNodeInfo LEADER = createNodeInfo("leader", 0);
@@ -39,14 +38,14 @@ final class ScratchCluster {
     private static final long CACHE_BYTES = 4 << 20;
 
     private final Environment environment;
-    private final Consumer<ScratchCluster> readyListener;
+    private final Runnable readyListener;
     private final Map<String, Session> sessionsByNodeId = new TreeMap<>();
     private boolean ready;
 
     private record Session(Connection connection, long incarnation) {}
 
     /** {@code readyListener} runs once, when the leader serves both topics. */
-    ScratchCluster(Environment environment, Consumer<ScratchCluster> readyListener) {
+    ScratchCluster(Environment environment, Runnable readyListener) {
         this.environment = environment;
         this.readyListener = readyListener;
     }
@@ -82,10 +81,6 @@ final class ScratchCluster {
         }
     }
 
-    void commitEpoch(long epoch) {
-        broadcastMessage(new CoordinatorMessage.Committed(new JobCommit(JOB_ID, ATTEMPT, 0, epoch)));
-    }
-
     private void handleMessage(Connection connection, NodeMessage message) {
         sendMessage(
                 connection, new CoordinatorMessage.Heartbeat(environment.loop().getCurrentTimeMs(), false));
@@ -96,12 +91,12 @@ final class ScratchCluster {
             }
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && !ready && leadsAllShards(heartbeat)) {
             ready = true;
-            readyListener.accept(this);
+            readyListener.run();
         }
     }
 
     private static boolean leadsAllShards(NodeMessage.LogHeartbeat heartbeat) {
-        return heartbeat.shards().stream().anyMatch(report -> report.fencedAttempt() == ATTEMPT)
+        return heartbeat.shards().stream().anyMatch(report -> report.fence() == FENCE)
                 && heartbeat.shards().stream().allMatch(report -> report.state() == ShardReport.State.LEADING);
     }
 
@@ -109,7 +104,7 @@ final class ScratchCluster {
         List<ShardInfo> shards = TOPICS.stream().map(this::createShardInfo).toList();
         broadcastMessage(new CoordinatorMessage.LogAssignment(
                 new LogTopology("warm-up", 1, NODES, TOPICS, shards),
-                List.of(new JobCommit(JOB_ID, ATTEMPT, 0, 0)),
+                List.of(new JobFence(JOB_ID, FENCE, 0, false)),
                 List.of(),
                 List.of()));
     }

@@ -33,18 +33,6 @@ class FlushSchedulerTest {
     }
 
     @Test
-    void deferredEntryJoinsNextFlushOrWaitsForTick() {
-        scheduleAt(0, () -> scheduler.scheduleFlush(FlushPolicy.AT_TICK));
-        scheduleAt(10_000, () -> scheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));
-        scheduleAt(50_000, scheduler::handleTick);
-        scheduleAt(60_000, () -> scheduler.scheduleFlush(FlushPolicy.AT_TICK));
-        scheduleAt(100_000, scheduler::handleTick);
-        simulator.runFor(Duration.ofSeconds(1));
-
-        assertThat(flushTimesMs).containsExactly(10L, 100L);
-    }
-
-    @Test
     void flushesBusyShardAtMaximumIntervalUnlessEntryIsUrgent() {
         for (long timeUs = 0; timeUs < 20_000; timeUs += 300) {
             scheduleAt(timeUs, () -> scheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));

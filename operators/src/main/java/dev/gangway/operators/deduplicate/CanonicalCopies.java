@@ -24,6 +24,11 @@ final class CanonicalCopies {
         return recordIndexes[copyIndex];
     }
 
+    /** Whether the released record repeats an id. Among copies with equal times, the first to arrive does not. */
+    boolean isDuplicate(int recordIndex) {
+        return idBatch.results[recordIndex] < 0;
+    }
+
     /** Adds the new ids to {@code ids}, and replaces the content of this object with their canonical copies. */
     void selectCopies(ReleasedRecords released, IdSet ids) {
         int recordCount = released.getRecordCount();

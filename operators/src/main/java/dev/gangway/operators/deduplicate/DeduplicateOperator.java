@@ -2,6 +2,7 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.exception.ExceptionKeyGroup;
 import dev.gangway.operators.exception.ExceptionRecords;
 import dev.gangway.operators.exception.MissingKeyRows;
@@ -31,20 +32,18 @@ public final class DeduplicateOperator {
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
     private final ByteWriter reportRecord = new ByteWriter(256);
     private final Key reportedId = new Key();
-    private long combinedWatermark = Long.MIN_VALUE;
+    private final StepCounts counts = new StepCounts();
     private long uniqueCount;
-    private long duplicateCount;
-    private long lateCount;
 
-    /** {@code combine} sums the on-time counts of each key and slide before they are routed. */
+    /** {@code combine} sums the on-time counts of each key, slide and step before they are routed. */
     public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
         lateRows = new ExceptionRows(job.source().describeEventTime());
         missingKeyRows = new MissingKeyRows(job);
         writesUniqueRows =
                 Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
-        WindowRouter.Combining combining = combine ? WindowRouter.Combining.PER_SLIDE : WindowRouter.Combining.NONE;
+
         windowRouters = job.windows().stream()
-                .map(window -> new WindowRouter(job, window, router, combining))
+                .map(window -> new WindowRouter(job, window, router, combine))
                 .toArray(WindowRouter[]::new);
     }
 
@@ -59,11 +58,6 @@ public final class DeduplicateOperator {
             BatchSink uniqueRows,
             BatchSink changelog,
             ExceptionKeyGroup reports) {
-        if (watermark != combinedWatermark) {
-            // A combined count has a single effective time, so it must not span two epochs.
-            flushCounts();
-            combinedWatermark = watermark;
-        }
         if (!group.heldRecords.startRelease(watermark)) {
             return;
         }
@@ -76,7 +70,7 @@ public final class DeduplicateOperator {
                 writeCopy(copies.getRecordIndex(copyIndex), reports);
             }
             uniqueCount += copyCount;
-            duplicateCount += released.getRecordCount() - copyCount;
+            countDuplicates();
         }
         rowWriter.finishBatch();
         changelogWriter.finishBatch();
@@ -93,13 +87,17 @@ public final class DeduplicateOperator {
         return uniqueCount;
     }
 
-    public long getDuplicateCount() {
-        return duplicateCount;
+    /** The late canonical copies and the dropped copies. */
+    public StepCounts getCounts() {
+        return counts;
     }
 
-    /** The canonical copies that were late, each of which has a row in the exceptions topic. */
-    public long getLateCount() {
-        return lateCount;
+    private void countDuplicates() {
+        for (int index = 0; index < released.getRecordCount(); index++) {
+            if (copies.isDuplicate(index)) {
+                counts.countRecord(StepCounts.Kind.DUPLICATE, released.getEffectiveTime(index));
+            }
+        }
     }
 
     /** The largest distance of a late canonical copy behind its watermark, or 0. */
@@ -132,11 +130,11 @@ public final class DeduplicateOperator {
             position += Long.BYTES;
         }
         if (writesUniqueRows) {
+            rowWriter.setTimestampMs(effectiveTime);
             rowWriter.appendRow(null, array, position, released.getEndOffset(recordIndex) - position);
-            rowWriter.setTimestampMs(Math.max(0, effectiveTime));
         }
         if (latenessMs != 0) {
-            lateCount++;
+            counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
             reportLateCopy(array, record, eventTime, effectiveTime, reports);
         }
     }

@@ -31,11 +31,11 @@ public final class EventRouter implements EventSink {
         lateRows = new ExceptionRows(job.source().describeEventTime());
         missingKeyRows = new MissingKeyRows(job);
         windowCount = job.windows().size();
-        // A later watermark may fall between any two effective times, so only equal ones can be combined here.
+
         windowRouters = job.deduplicate() != null
                 ? List.of()
                 : job.windows().stream()
-                        .map(window -> new WindowRouter(job, window, router, WindowRouter.Combining.PER_MILLISECOND))
+                        .map(window -> new WindowRouter(job, window, router, true))
                         .toList();
     }
 

@@ -9,8 +9,7 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.ReleasedRecords;
 
 /**
- * The writer of one partition of the exceptions topic, for one attempt. A row belongs to the epoch whose watermark
- * passes its effective time, which is why a replay writes it exactly once.
+ * The writer of one partition of the exceptions topic, for one attempt. A row is written when the watermark passes its effective time.
  */
 public final class ExceptionKeyGroup {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -57,8 +56,7 @@ public final class ExceptionKeyGroup {
         int idOffset = idLengthOffset + Bytes.getVarintSize(idLength);
         int rowOffset = idOffset + idLength;
         Key id = idLength == 0 ? null : scratch.id.setEncoded(array, idOffset);
+        scratch.rowWriter.setTimestampMs(scratch.released.getEffectiveTime(index));
         scratch.rowWriter.appendRow(id, array, rowOffset, scratch.released.getEndOffset(index) - rowOffset);
-        // A partition's first watermark is Watermarks.MIN, which is not a valid timestamp.
-        scratch.rowWriter.setTimestampMs(Math.max(0, scratch.released.getEffectiveTime(index)));
     }
 }

@@ -22,8 +22,8 @@ public final class RecordBatchWriter {
 
     private static final byte NULL_LENGTH = 1;
     private static final byte NO_HEADERS = 0;
-    /** The attributes, the timestamp delta, the key length and the header count. */
-    private static final int KEYLESS_FIXED_BYTES = 4;
+    /** The attributes, the key length and the header count. */
+    private static final int KEYLESS_FIXED_BYTES = 3;
     /** The largest length whose zigzag varint is one byte. */
     private static final int MAX_SHORT_LENGTH = 63;
 
@@ -32,12 +32,24 @@ public final class RecordBatchWriter {
     private final LengthPrefix keyLength = new LengthPrefix();
     private final LengthPrefix valueLength = new LengthPrefix();
     private final CRC32C crc = new CRC32C();
+    private final long minTimestampMs;
     private @Nullable BatchSink sink;
     private int partition;
     private long timestampMs;
+    private long baseTimestampMs;
+    private long maxTimestampMs;
     private int recordCount;
 
-    /** Every row until {@link #finishBatch} gets the timestamp {@code timestampMs}. */
+    public RecordBatchWriter() {
+        this(0);
+    }
+
+    /** Batches that no Kafka client reads may have a {@code minTimestampMs} below 0. */
+    public RecordBatchWriter(long minTimestampMs) {
+        this.minTimestampMs = minTimestampMs;
+    }
+
+    /** Rows get the timestamp {@code timestampMs} until {@link #setTimestampMs} is called. */
     public void start(BatchSink sink, int partition, long timestampMs) {
         this.sink = sink;
         this.partition = partition;
@@ -45,9 +57,24 @@ public final class RecordBatchWriter {
         resetBatch();
     }
 
-    /** Replaces the timestamp of the unfinished batch and of later ones. */
+    /**
+     * Sets the timestamp of the following rows; it does not decrease within a batch. Kafka has no negative timestamps,
+     * so such rows get 0 and a batch of their own, whose base offset holds the true value until the log assigns offsets.
+     */
     public void setTimestampMs(long timestampMs) {
+        if (this.timestampMs < 0 && timestampMs != this.timestampMs) {
+            finishBatch();
+        }
         this.timestampMs = timestampMs;
+    }
+
+    /** Appends a row of another batch: its key, value and headers, each with its length. */
+    public void appendEncodedRow(byte[] fields, int offset, int length) {
+        batch.truncate(reserveRecord(length));
+        recordLength.beginContent(batch);
+        batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
+        batch.writeBytes(fields, offset, length);
+        recordLength.endContent(batch);
     }
 
     /** Appends a row whose record key is the text form of {@code key}, or null. */
@@ -67,8 +94,11 @@ public final class RecordBatchWriter {
         int position = reserveRecord(length);
         byte[] array = batch.getArray();
         int offsetDelta = 2 * recordCount++;
-        int recordBytes =
-                KEYLESS_FIXED_BYTES + Bytes.getVarintSize(offsetDelta) + Bytes.getVarintSize(2L * length) + length;
+        int recordBytes = KEYLESS_FIXED_BYTES
+                + Bytes.getVarintSize(2 * (timestampMs - baseTimestampMs))
+                + Bytes.getVarintSize(offsetDelta)
+                + Bytes.getVarintSize(2L * length)
+                + length;
         position = putRecordHeader(array, Bytes.putVarint(array, position, 2L * recordBytes), offsetDelta);
         array[position] = NULL_LENGTH;
         position = Bytes.putVarint(array, position + 1, 2L * length);
@@ -130,8 +160,9 @@ public final class RecordBatchWriter {
         Bytes.putIntBigEndian(array, RecordBatches.LENGTH_OFFSET, length - RecordBatches.LENGTH_PREFIX_BYTES);
         array[RecordBatches.MAGIC_OFFSET] = RecordBatches.MAGIC;
         Bytes.putIntBigEndian(array, RecordBatches.LAST_OFFSET_DELTA_OFFSET, recordCount - 1);
-        Bytes.putLongBigEndian(array, RecordBatches.BASE_TIMESTAMP_OFFSET, timestampMs);
-        Bytes.putLongBigEndian(array, RecordBatches.MAX_TIMESTAMP_OFFSET, timestampMs);
+        Bytes.putLongBigEndian(array, RecordBatches.BASE_OFFSET_OFFSET, Math.min(0, baseTimestampMs));
+        Bytes.putLongBigEndian(array, RecordBatches.BASE_TIMESTAMP_OFFSET, Math.max(minTimestampMs, baseTimestampMs));
+        Bytes.putLongBigEndian(array, RecordBatches.MAX_TIMESTAMP_OFFSET, Math.max(minTimestampMs, maxTimestampMs));
         Bytes.putIntBigEndian(array, RecordBatches.RECORD_COUNT_OFFSET, recordCount);
         crc.reset();
         crc.update(array, RecordBatches.ATTRIBUTES_OFFSET, length - RecordBatches.ATTRIBUTES_OFFSET);
@@ -148,14 +179,16 @@ public final class RecordBatchWriter {
         if (batch.getLength() + maxBytes > SPLIT_BYTES) {
             finishBatch();
         }
+        baseTimestampMs = recordCount == 0 ? timestampMs : baseTimestampMs;
+        maxTimestampMs = timestampMs;
         return batch.reserveBytes(maxBytes);
     }
 
-    /** Writes the attributes and the timestamp delta, which are 0, and the zigzag form of the offset delta. */
-    private static int putRecordHeader(byte[] array, int offset, int offsetDelta) {
+    /** Writes the attributes, and the zigzag forms of the timestamp delta and the offset delta. */
+    private int putRecordHeader(byte[] array, int offset, int offsetDelta) {
         array[offset] = 0;
-        array[offset + 1] = 0;
-        return Bytes.putVarint(array, offset + 2, offsetDelta);
+        return Bytes.putVarint(
+                array, Bytes.putVarint(array, offset + 1, 2 * (timestampMs - baseTimestampMs)), offsetDelta);
     }
 
     private void beginRecord(Key key, int maxValueBytes) {

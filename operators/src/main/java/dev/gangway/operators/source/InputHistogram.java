@@ -14,9 +14,6 @@ import java.util.TreeMap;
  * varies, so that periodic input hides no part of itself. The entry count is bounded for a backlog of any size.
  */
 public final class InputHistogram {
-    /** Limits are multiples of this, so that a barrier can always reach the next multiple. */
-    static final long LIMIT_STEP_MS = 10;
-
     private static final int MAX_ENTRY_COUNT = 8192;
 
     private final SplittableRandom random = new SplittableRandom(0);
@@ -24,6 +21,7 @@ public final class InputHistogram {
     private TreeMap<Long, Long> bytesByTime = new TreeMap<>();
     private long jobWatermark = Watermarks.MIN;
     private long totalBytes;
+    private long releasedBytes;
     private long unsampledBytes;
     private long nextSampleBytes;
 
@@ -68,12 +66,19 @@ public final class InputHistogram {
     public void advanceJobWatermark(long watermark) {
         jobWatermark = watermark;
         while (!bytesByTime.isEmpty() && bytesByTime.firstKey() < watermark) {
-            totalBytes -= bytesByTime.pollFirstEntry().getValue();
+            long byteCount = bytesByTime.pollFirstEntry().getValue();
+            totalBytes -= byteCount;
+            releasedBytes += byteCount;
         }
     }
 
     public long getJobWatermark() {
         return jobWatermark;
+    }
+
+    /** The input that the job's watermark has passed. */
+    public long getReleasedBytes() {
+        return releasedBytes;
     }
 
     long getTotalBytes() {
@@ -93,7 +98,7 @@ public final class InputHistogram {
     }
 
     /**
-     * A time above the job's watermark that is preceded by about {@code maxBytes}, or by one {@link #LIMIT_STEP_MS} that
+     * A time above the job's watermark that is preceded by about {@code maxBytes}, or by one step that
      * has more. {@link Watermarks#MAX} if the whole input is smaller.
      */
     public long findLimit(long maxBytes) {
@@ -104,13 +109,11 @@ public final class InputHistogram {
         for (Map.Entry<Long, Long> entry : bytesByTime.entrySet()) {
             byteCount += entry.getValue();
             if (byteCount > maxBytes) {
-                return Math.max(roundDown(entry.getKey()), roundDown(bytesByTime.firstKey()) + LIMIT_STEP_MS);
+                return Math.max(
+                        Watermarks.roundDownToStep(entry.getKey()),
+                        Watermarks.roundDownToStep(bytesByTime.firstKey()) + Watermarks.STEP_MS);
             }
         }
         throw new IllegalStateException("the entries have byteCount=" + byteCount + ", but totalBytes=" + totalBytes);
-    }
-
-    private static long roundDown(long timeMs) {
-        return timeMs - Math.floorMod(timeMs, LIMIT_STEP_MS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.EventDecoder;
@@ -10,8 +11,6 @@ import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
-import java.util.EnumMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,7 @@ final class RecordClassifier {
     private final long maxClockSkewMs;
     private final JobSpec.@Nullable Deduplicate deduplicate;
     private final long expiryMs;
-    private final Map<Reason, Long> exceptionCounts = new EnumMap<>(Reason.class);
-    private long onTimeCount;
-    private long lateCount;
+    private final StepCounts counts = new StepCounts();
 
     RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink) {
         this.filter = filter;
@@ -94,10 +91,9 @@ final class RecordClassifier {
         boolean late = eventTimeMs < watermark;
         long effectiveTime = Math.max(eventTimeMs, watermark);
         if (filter.admitRecord(effectiveTime, length)) {
-            if (late) {
-                lateCount++;
-            } else {
-                onTimeCount++;
+            counts.countRecord(StepCounts.Kind.VALID, effectiveTime);
+            if (late && deduplicate == null) {
+                counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
             }
             event.setWatermark(watermark);
             event.setValue(record.getArray(), record.getValueOffset(), length);
@@ -122,20 +118,12 @@ final class RecordClassifier {
         long watermark = state.findWatermark(offset);
         ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
         if (filter.admitRecord(watermark, row.getLength())) {
-            exceptionCounts.merge(reason, 1L, Long::sum);
+            counts.countRecord(StepCounts.Kind.valueOf(reason.name()), watermark);
             sink.onException(id, watermark, state.partition, offset, row);
         }
     }
 
-    long getLateCount() {
-        return lateCount;
-    }
-
-    long getOnTimeCount() {
-        return onTimeCount;
-    }
-
-    long getExceptionCount(Reason reason) {
-        return exceptionCounts.getOrDefault(reason, 0L);
+    StepCounts getCounts() {
+        return counts;
     }
 }

@@ -1,6 +1,6 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.ExceptionRows.Reason;
+import dev.gangway.operators.StepCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -89,24 +89,8 @@ public final class SourceOperator {
         return Math.min(MAX_RANGE_BYTES, budgetBytes / 64);
     }
 
-    public long getOnTimeCount() {
-        return classifier.getOnTimeCount();
-    }
-
-    /** Includes the late copies of earlier events, which deduplication drops without a report. */
-    public long getLateCount() {
-        return classifier.getLateCount();
-    }
-
-    public long getExpiredCount() {
-        return classifier.getExceptionCount(Reason.EXPIRED);
-    }
-
-    public long getFutureCount() {
-        return classifier.getExceptionCount(Reason.FUTURE);
-    }
-
-    public long getMalformedCount() {
-        return classifier.getExceptionCount(Reason.MALFORMED);
+    /** Of the pushed records. Deduplication counts the late ones, if the job has it. */
+    public StepCounts getCounts() {
+        return classifier.getCounts();
     }
 }

@@ -44,6 +44,13 @@ public final class ChangelogReader extends StateEntry {
         limit = valueOffset + records.getValueLength();
     }
 
+    /** The time of the first entry of {@code batch}, which is not validated. */
+    static long readBaseTime(byte[] batch) {
+        RecordCursor record = new RecordCursor().wrapBatch(batch, 0, batch.length);
+        record.readNextRecord();
+        return Bytes.getLong(batch, record.getValueOffset() + 1);
+    }
+
     /** The time of the batch's first entry. */
     public long getBaseTime() {
         return baseTime;

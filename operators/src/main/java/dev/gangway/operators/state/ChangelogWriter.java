@@ -3,19 +3,20 @@ package dev.gangway.operators.state;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.protocol.job.Watermarks;
 
 /**
  * Writes entries in time order as changelog batches. Reusable: call {@link #start}, append entries, then {@link
  * #finishBatch}.
  *
  * <p>A batch has one record, whose value is the format version (byte), the base time (long), and then each {@link
- * StateEntry}. Its timestamp is the time of its last entry plus 1. Entries with the same time share a batch.
+ * StateEntry}. Its timestamp is the time of its last entry plus 1. The entries of a step share a batch.
  */
 public final class ChangelogWriter {
     static final byte FORMAT_VERSION = 1;
     static final int HEADER_BYTES = 1 + Long.BYTES;
 
-    private final RecordBatchWriter batches = new RecordBatchWriter();
+    private final RecordBatchWriter batches = new RecordBatchWriter(Long.MIN_VALUE);
     private final ByteWriter entries = new ByteWriter(1024);
     private long baseTime;
     private long lastTime;
@@ -26,7 +27,7 @@ public final class ChangelogWriter {
     }
 
     public void appendEntry(long time, long value, byte[] key, int keyOffset, int keyLength) {
-        if (entries.getLength() >= RecordBatchWriter.SPLIT_BYTES && time > lastTime) {
+        if (entries.getLength() >= RecordBatchWriter.SPLIT_BYTES && Watermarks.roundDownToStep(time) > lastTime) {
             finishBatch();
         }
         if (entries.getLength() == 0) {

@@ -24,13 +24,14 @@ final class CountRowWriter {
 
     /** The counts run from {@code countsOffset} to {@code keyOffset}, where the key's words start. */
     void writeRow(long[] words, int countsOffset, int keyOffset, long windowEnd) {
+        batches.setTimestampMs(windowEnd);
         if (!avroIntegers
                 || !batches.appendShortAvroRow(
                         Key.decodeLong(words, keyOffset), windowEnd, words, countsOffset, keyOffset)) {
             key.setWords(words, keyOffset);
             batches.appendCountRow(Objects.requireNonNull(encoder), key, windowEnd, words, countsOffset);
         }
-        batches.setTimestampMs(Math.max(0, windowEnd));
+
         rowCount++;
     }
 

@@ -1,10 +1,12 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /**
  * Copies of changelog batches whose entries are not in the {@link WindowLog} yet, in time order. A standby keeps a
@@ -105,20 +107,24 @@ final class PendingBatches {
         }
     }
 
-    /** Removes the batches at or after {@code time}, which no batch spans. */
-    void truncateFrom(long time) {
+    /** Removes the entries at or after {@code time}. {@code reader} is overwritten. */
+    void truncateFrom(long time, ChangelogReader reader) {
         while (getEndTime() > time) {
             Chunk chunk = chunks.getLast();
             int end = chunk.start;
-            for (; end < chunk.end && Bytes.getLong(chunk.array, end) < time; end += chunk.getBatchBytes(end)) {
+            for (; Bytes.getLong(chunk.array, end + TIMESTAMP_OFFSET) <= time; end += chunk.getBatchBytes(end)) {
                 chunk.lastTimestamp = Bytes.getLong(chunk.array, end + TIMESTAMP_OFFSET);
             }
+            byte[] firstRemoved = Arrays.copyOfRange(chunk.array, end + HEADER_BYTES, end + chunk.getBatchBytes(end));
             byteCount -= chunk.end - end;
             chunk.end = end;
-            if (end > chunk.start) {
-                return;
+            if (end == chunk.start) {
+                memory.recycleBuffer(chunks.removeLast().array);
             }
-            memory.recycleBuffer(chunks.removeLast().array);
+            for (byte[] batch : ChangelogBatches.sliceBatch(firstRemoved, Long.MIN_VALUE, time)) {
+                reader.wrapBatch(batch, 0, batch.length, Long.MIN_VALUE);
+                addBatch(batch, 0, batch.length, reader);
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.gangway.operators.window;
 
+import dev.gangway.protocol.job.Watermarks;
+
 /** Rounds times to multiples of a slide. It remembers the last result, since consecutive times are mostly close. */
 final class Slide {
     private final long slideMs;
@@ -23,5 +25,10 @@ final class Slide {
     /** The first window end above {@code time}. */
     long findEnd(long time) {
         return findStart(time) + slideMs;
+    }
+
+    /** The start of the interval around {@code time} that no window end and no barrier divides, so its counts may be summed. */
+    long findSummingStart(long time) {
+        return Math.max(findStart(time), Watermarks.roundDownToStep(time));
     }
 }

@@ -10,7 +10,7 @@ import dev.gangway.protocol.job.JobSpec;
 
 /**
  * The input of one window key group for one attempt. It only turns shuffle records into changelog batches, which is all
- * that an epoch needs to commit; {@link WindowKeyGroup} counts them, possibly later.
+ * that a commit needs; {@link WindowKeyGroup} counts them, possibly later.
  */
 public final class WindowInput {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
@@ -44,7 +44,7 @@ public final class WindowInput {
         heldRecords.addRecord(record, offset, length);
     }
 
-    /** Writes the held records below {@code watermark} in time order, summed for each key and slide if that pays. */
+    /** Writes the held records below {@code watermark} in time order, summed for each key, slide and step if that pays. */
     public void advanceWatermark(long watermark, BatchSink changelog) {
         if (!heldRecords.startRelease(watermark)) {
             return;
@@ -70,7 +70,7 @@ public final class WindowInput {
             if (sampler.takeBypass()) {
                 scratch.changelogWriter.appendEntry(time, increment, array, keyOffset, keyLength);
             } else if (sampler.countSample(scratch.combiner.addIncrement(
-                    slide.findStart(time), time, increment, array, keyOffset, keyLength))) {
+                    slide.findSummingStart(time), time, increment, array, keyOffset, keyLength))) {
                 scratch.combiner.drainIncrements();
             }
         }

@@ -84,7 +84,7 @@ public final class WindowKeyGroup implements KeyGroupState {
                 sizesMs,
                 largestSizeIndex,
                 slide.findStart(Watermarks.MIN));
-        incompleteThrough = historyStart == Watermarks.MIN ? Watermarks.MIN : historyStart + largestSizeMs - 1;
+        incompleteThrough = window.findRowTime(historyStart);
     }
 
     /** Only enqueues the entries; {@link #emitRows} counts them. */
@@ -175,7 +175,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     @Override
     public void undoToWatermark(long watermark) {
         rewindEmission(Math.min(emittedThrough, watermark));
-        pendingBatches.truncateFrom(watermark);
+        pendingBatches.truncateFrom(watermark, scratch.entry);
         onTimeLog.truncateFrom(watermark);
         lateLog.truncateFrom(watermark);
         slidingWindow.seekCursors();

@@ -13,16 +13,8 @@ import dev.gangway.protocol.job.JobSpec;
 public final class WindowRouter {
     static final int INCREMENT_OFFSET = Long.BYTES;
 
-    /** Which on-time events of a key become one record, between two calls of {@link #flushCounts}. */
-    public enum Combining {
-        NONE,
-        PER_MILLISECOND,
-        /** Requires that all events between two flushes belong to the same epoch. */
-        PER_SLIDE
-    }
-
     private final RecordRouter router;
-    private final Combining combining;
+    private final boolean combine;
     private final int stageId;
     private final int keyGroupCount;
     private final long largestSizeMs;
@@ -31,9 +23,9 @@ public final class WindowRouter {
     private final CombiningSampler sampler = new CombiningSampler();
     private final byte[] record = new byte[INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES + Key.MAX_ENCODED_BYTES];
 
-    public WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, Combining combining) {
+    public WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, boolean combine) {
         this.router = router;
-        this.combining = combining;
+        this.combine = combine;
         stageId = window.stageId();
         keyGroupCount = job.maxParallelism();
         largestSizeMs = window.findLargestSizeMs();
@@ -51,11 +43,11 @@ public final class WindowRouter {
             }
             increment = Increments.encodeLate(effectiveTime - eventSlideStart);
         }
-        if (combining == Combining.NONE || sampler.takeBypass()) {
+        if (!combine || sampler.takeBypass()) {
             long keyHash = Key.computeHash(key, keyOffset, keyLength);
             routeIncrement(effectiveTime, increment, keyHash, key, keyOffset, keyLength);
         } else {
-            long intervalStart = combining == Combining.PER_SLIDE ? slideStart : effectiveTime;
+            long intervalStart = slide.findSummingStart(effectiveTime);
             boolean summed = combiner.addIncrement(intervalStart, effectiveTime, increment, key, keyOffset, keyLength);
             if (sampler.countSample(summed)) {
                 combiner.drainIncrements();

@@ -34,7 +34,10 @@ class ContractPropertiesTest {
             int index = countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents);
             watermark = index >= events.size()
                     ? Watermarks.MAX
-                    : Math.max(watermark, events.get(index).effectiveTime() + random.nextInt(4) - 1);
+                    : Math.max(
+                            watermark,
+                            Watermarks.roundDownToStep(
+                                    events.get(index).effectiveTime() + random.nextInt(2 * Watermarks.STEP_MS)));
             int endIndex =
                     Math.min(events.size(), countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents));
             if (endIndex > sentCount) {

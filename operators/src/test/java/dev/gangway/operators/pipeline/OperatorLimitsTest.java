@@ -65,14 +65,14 @@ class OperatorLimitsTest {
     }
 
     @Test
-    void hotKeyIsRoutedOncePerSlideAndEpoch() {
+    void hotKeyIsRoutedOncePerStep() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(4, 1000, Jobs.createWindow(1, ON_EVENT, 100, 1000L)));
         for (int index = 0; index < 20_000; index++) {
             pipeline.sendEvent(Event.createOnTime(generateId(), "hot", START_TIME + index % 200));
         }
         pipeline.completeEpoch(START_TIME + 150);
         pipeline.completeEpoch(START_TIME + 200);
-        assertThat(pipeline.routedCountRecords).isEqualTo(3);
+        assertThat(pipeline.routedCountRecords).isEqualTo(200 / Watermarks.STEP_MS);
         assertThat(pipeline.deduplicateOperator.getUniqueCount()).isEqualTo(20_000);
         assertThat(pipeline.windowStages.get(0).listRowsByKey().get("hot"))
                 .containsExactly(List.of(START_TIME + 100, 10_000L), List.of(START_TIME + 200, 20_000L));
@@ -87,7 +87,11 @@ class OperatorLimitsTest {
         pipeline.completeEpoch(START_TIME + 1000);
         assertThat(pipeline.deduplicateGroups[0].getIdCount()).isEqualTo(1);
         pipeline.completeEpoch(START_TIME + 1001);
-        assertThat(pipeline.deduplicateOperator.getDuplicateCount()).isEqualTo(19_999);
+        assertThat(pipeline.deduplicateOperator
+                        .getCounts()
+                        .sumCountsBelow(Watermarks.MAX)
+                        .duplicate())
+                .isEqualTo(19_999);
     }
 
     @Test

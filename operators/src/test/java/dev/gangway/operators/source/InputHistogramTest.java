@@ -2,6 +2,7 @@ package dev.gangway.operators.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.job.Watermarks;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ class InputHistogramTest {
         for (long watermark = 0; watermark < RECORD_COUNT - 2 * expectedCount; ) {
             long limit = histogram.findLimit(expectedCount * RECORD_BYTES);
             assertThat(limit - watermark).isBetween(expectedCount / 2, expectedCount * 3 / 2);
-            assertThat(limit % InputHistogram.LIMIT_STEP_MS).isZero();
+            assertThat(limit % Watermarks.STEP_MS).isZero();
             watermark = limit;
             histogram.advanceJobWatermark(watermark);
         }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.source.CollectingSink.Result;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -51,12 +52,7 @@ class SourceOperatorTest {
         assertThat(sink.results)
                 .extracting(Result::effectiveTime)
                 .containsExactly(WATERMARK, NOW + 60_000, WATERMARK, WATERMARK, WATERMARK, WATERMARK);
-        assertThat(List.of(
-                        source.getOnTimeCount(),
-                        source.getLateCount(),
-                        source.getFutureCount(),
-                        source.getExpiredCount()))
-                .containsExactly(2L, 2L, 1L, 1L);
+        assertThat(source.getCounts().sumCountsBelow(Watermarks.MAX)).isEqualTo(new RecordCounts(4, 0, 0, 1, 1, 0));
     }
 
     @Test
@@ -110,7 +106,8 @@ class SourceOperatorTest {
                         new Result(5, "malformed", WATERMARK, null, "field id: missing"),
                         new Result(6, "malformed", WATERMARK, "1", "trailing bytes after the JSON object"),
                         new Result(7, "on_time", NOW, "1", ""));
-        assertThat(source.getMalformedCount()).isEqualTo(6);
+        assertThat(source.getCounts().sumCountsBelow(Watermarks.MAX).malformed())
+                .isEqualTo(6);
     }
 
     @Test

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param committedWatermark every row up to it is visible; {@code Watermarks.MIN} before the first commit
  * @param runningTasks 0 unless the whole group has been started
  * @param parallelism of the current group; 0 if there is none
+ * @param startMs the effective time of the first rows, if {@code start_from} sets one
+ * @param coverage the outputs whose rows are, or will be, missing or incomplete
  * @param recentRestarts oldest first
  * @param metrics null unless the job has tasks
  */
@@ -28,6 +30,8 @@ public record JobStatus(
         int minParallelism,
         int maxParallelism,
         long submittedAtMs,
+        @Nullable Long startMs,
+        List<Coverage> coverage,
         String inputTopic,
         List<Stage> stages,
         List<String> workers,
@@ -35,6 +39,14 @@ public record JobStatus(
         List<Restart> recentRestarts,
         @Nullable WatermarkHolder watermarkHolder,
         @Nullable JobMetrics metrics) {
+
+    /**
+     * A limit of the rows of a job, or of one of its stages.
+     *
+     * @param outputTopic null for the whole job
+     * @param untilMs the effective time or {@code window_end} up to which the limit applies
+     */
+    public record Coverage(@Nullable String outputTopic, long untilMs, String detail) {}
 
     /**
      * One keyed stage.

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.cluster;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import java.util.List;
 
@@ -10,8 +11,11 @@ import java.util.List;
  *
  * @param members ordered by host, so that a host's members share a shuffle cell
  * @param partitionOwners the reader of each input partition
+ * @param exceptionOwners the writer of each partition of the exceptions topic; with deduplication, its owners
  * @param stages the keyed stages: deduplication first, then the windows in the order of {@code spec}
  * @param topologyVersion a topology of at least this version has the job's topics, fence and retention pins
+ * @param fence the number of the job's {@link JobFence}
+ * @param barrierIntervalMs a multiple of {@link Watermarks#STEP_MS}
  * @param base the last committed epoch
  */
 public record Deployment(
@@ -22,9 +26,13 @@ public record Deployment(
         int inputTopicId,
         int exceptionsTopicId,
         int[] partitionOwners,
+        int[] exceptionOwners,
         List<Stage> stages,
 
         long topologyVersion,
+        long fence,
+        int barrierIntervalMs,
+        Bounds bounds,
         CommittedEpoch base) {
     public static final int NO_TOPIC = -1;
     public static final int NO_MEMBER = -1;
@@ -36,6 +44,18 @@ public record Deployment(
                 .orElseThrow();
     }
 
+    /**
+     * The part of the input and of the rows that the attempt covers.
+     *
+     * @param readFromMs the append time at which a job without a commit starts to read
+     * @param startMs unique rows and exceptions with an earlier effective time are not written
+     * @param endWatermark no barrier exceeds it
+     * @param fill whether the attempt only fills stages that an update has added to another job
+     */
+    public record Bounds(long readFromMs, long startMs, long endWatermark, boolean fill) {
+        public static final Bounds UNBOUNDED = new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MAX, false);
+    }
+
     /** The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot. */
     public record Member(String workerId, int loopIndex, Address address, int taskCount) {}
 
@@ -43,8 +63,7 @@ public record Deployment(
      * One keyed stage. Partition k of its topics belongs to key group k.
      *
      * @param outputTopicId or {@link #NO_TOPIC}
-     * @param historyStart the committed watermark when an update added the stage, otherwise {@link Watermarks#MIN}. The
-     *     stage emits only windows that start at or after it
+     * @param historyStart a window stage emits only the windows that start at or after it
      * @param standbyMembers for each key group, the member that takes it over if its owner fails, or {@link #NO_MEMBER}
      */
     public record Stage(

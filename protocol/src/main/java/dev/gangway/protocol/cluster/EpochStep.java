@@ -1,11 +1,9 @@
 package dev.gangway.protocol.cluster;
 
 /**
- * What a member does with an epoch, in order. A step includes the wait for the members and earlier epochs before it.
+ * What a member does with a barrier, in order. A step includes the wait for the other members and for earlier barriers.
  */
 public enum EpochStep {
-    /** From {@code CloseEpoch} until the source has fetched, decoded and sent its barrier. */
-    FETCH,
     FIRST_SHUFFLE,
     DEDUPLICATE,
     SECOND_SHUFFLE,

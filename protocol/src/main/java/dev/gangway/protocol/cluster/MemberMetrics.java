@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measurements of one member in one attempt. Counters start at 0 with the attempt.
  *
- * @param lateCount late canonical copies; a late copy that is dropped counts only as a duplicate
+ * @param recordCount the records that the source has pushed
  * @param inputLag records in the member's partitions that it has not read, or has left in the log
  * @param slowestPartition the member's partition with the smallest watermark, or -1
  * @param hold what holds that partition's watermark, if anything does
@@ -17,12 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record MemberMetrics(
         int memberIndex,
-        long onTimeCount,
-        long lateCount,
-        long expiredCount,
-        long futureCount,
-        long malformedCount,
-        long duplicateCount,
+        long recordCount,
         Map<Integer, Long> rowCountByStageId,
         long inputLag,
         int slowestPartition,

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderEpoch the newest leader epoch that the replica has accepted
  * @param stalledMs how long the replica's oldest unfinished write, replication or election has waited; 0 if none
- * @param fencedAttempt the attempt of the newest fence that a majority has synced; reported by the leader
- * @param visibleEpoch consumers see every row of the job up to this epoch; reported by the leader
+ * @param fence the number of the newest fence that a majority has synced; reported by the leader
+ * @param endWatermark no partition of a job shard is written beyond this barrier; reported by the leader
  * @param detail for {@code cluster status}: what the replica waits for, or its error
  */
 public record ShardReport(
@@ -16,8 +16,8 @@ public record ShardReport(
         long leaderEpoch,
         State state,
         long stalledMs,
-        long fencedAttempt,
-        long visibleEpoch,
+        long fence,
+        long endWatermark,
         long sizeBytes,
         ReplicaProgress progress,
         RecoveryReport recovery,

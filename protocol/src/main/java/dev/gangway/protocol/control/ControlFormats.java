@@ -5,9 +5,10 @@ import static dev.gangway.protocol.wire.BinaryFormat.readInts;
 import static dev.gangway.protocol.wire.BinaryFormat.writeBytes;
 import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
 
+import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.control.CoordinatorMessage.CloseEpoch;
 import dev.gangway.protocol.control.CoordinatorMessage.Heartbeat;
 import dev.gangway.protocol.control.CoordinatorMessage.Probe;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
@@ -19,7 +20,7 @@ import dev.gangway.protocol.wire.BinaryFormat;
  * {@link #VERSION}.
  */
 final class ControlFormats {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
             SourceCheckpoint.class,
@@ -34,11 +35,15 @@ final class ControlFormats {
                     .writeLong(position.emittedThrough()),
             in -> new EmitPosition(in.readInt(), in.readInt(), in.readLong()));
 
-    static final BinaryFormat<CloseEpoch> CLOSE_EPOCH = new BinaryFormat<>(
-            CloseEpoch.class,
-            (out, close) ->
-                    out.writeLong(close.attempt()).writeLong(close.epoch()).writeLong(close.committedEpoch()),
-            in -> new CloseEpoch(in.readLong(), in.readLong(), in.readLong()));
+    static final BinaryFormat<CoordinatorMessage.PrepareEpoch> PREPARE_EPOCH = new BinaryFormat<>(
+            CoordinatorMessage.PrepareEpoch.class,
+            (out, request) -> out.writeLong(request.attempt())
+                    .writeLong(request.epoch())
+                    .writeLong(request.watermark())
+                    .writeLong(request.committedEpoch())
+                    .writeLong(request.committedWatermark()),
+            in -> new CoordinatorMessage.PrepareEpoch(
+                    in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()));
 
     static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(
             EpochPrepared.class,
@@ -46,19 +51,37 @@ final class ControlFormats {
                 out.writeLong(report.attempt())
                         .writeInt(report.memberIndex())
                         .writeLong(report.epoch())
-                        .writeLong(report.watermark());
+                        .writeLong(report.watermark())
+                        .writeLong(report.durableWatermark())
+                        .writeBoolean(report.awaitsInput());
                 CHECKPOINT.writeList(out, report.checkpoints());
                 EMIT_POSITION.writeList(out, report.emitPositions());
-                writeInts(out, report.stepDurationsUs());
+                RecordCounts counts = report.counts();
+                out.writeLong(counts.valid())
+                        .writeLong(counts.late())
+                        .writeLong(counts.duplicate())
+                        .writeLong(counts.expired())
+                        .writeLong(counts.future())
+                        .writeLong(counts.malformed());
+                BarrierTrace trace = report.slowestBarrier();
+                out.writeLong(report.inputDeletedThroughMs()).writeBoolean(trace != null);
+                if (trace != null) {
+                    writeInts(out.writeLong(trace.watermarkLagMs()), trace.stepDurationsUs());
+                }
             },
             in -> new EpochPrepared(
                     in.readLong(),
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
+                    in.readLong(),
+                    in.readBoolean(),
                     CHECKPOINT.readList(in),
                     EMIT_POSITION.readList(in),
-                    readInts(in)));
+                    new RecordCounts(
+                            in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()),
+                    in.readLong(),
+                    in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null));
 
     static final BinaryFormat<Heartbeat> HEARTBEAT = new BinaryFormat<>(
             Heartbeat.class,

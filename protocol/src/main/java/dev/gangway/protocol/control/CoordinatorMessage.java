@@ -1,7 +1,7 @@
 package dev.gangway.protocol.control;
 
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.cluster.JobCommit;
+import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -15,16 +15,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CoordinatorMessage {
     MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.CLOSE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE),
+            List.of(ControlFormats.PREPARE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE),
             List.of(
                     NotLeader.class,
                     Topology.class,
                     LogAssignment.class,
-                    Committed.class,
                     Prepare.class,
                     Start.class,
                     Abort.class,
                     Preload.class,
+                    AdvancePreload.class,
                     Reply.class,
                     WarmUp.class,
                     Refused.class));
@@ -54,25 +54,24 @@ public sealed interface CoordinatorMessage {
 
     /**
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.
-     * It reflects every commit that the coordinator has applied.
      *
      * @param metadataPosition of the committed metadata; the node stores it
      */
     record LogAssignment(
             LogTopology topology,
-            List<JobCommit> jobs,
+            List<JobFence> fences,
             List<RetentionPin> pins,
             List<RecordedPosition> positions,
             MetadataPosition metadataPosition)
             implements CoordinatorMessage {
         public LogAssignment(
-                LogTopology topology, List<JobCommit> jobs, List<RetentionPin> pins, List<RecordedPosition> positions) {
-            this(topology, jobs, pins, positions, MetadataPosition.INITIAL);
+                LogTopology topology,
+                List<JobFence> fences,
+                List<RetentionPin> pins,
+                List<RecordedPosition> positions) {
+            this(topology, fences, pins, positions, MetadataPosition.INITIAL);
         }
     }
-
-    /** To log nodes, after each commit. */
-    record Committed(JobCommit commit) implements CoordinatorMessage {}
 
     /**
      * Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned.
@@ -83,12 +82,12 @@ public sealed interface CoordinatorMessage {
     record Start(long attempt) implements CoordinatorMessage {}
 
     /**
-     * Tells the sources to end every epoch up to {@code epoch}, and names the last commit. Sent once per epoch interval
-     * while fewer than {@link #MAX_UNCOMMITTED_EPOCHS} are closed and uncommitted.
+     * Asks each member for its part of a commit at {@code watermark}, and names the last commit. No row waits for it.
+     *
+     * @param watermark every member has reported that it is durable
      */
-    record CloseEpoch(long attempt, long epoch, long committedEpoch) implements CoordinatorMessage {
-        public static final int MAX_UNCOMMITTED_EPOCHS = 4;
-    }
+    record PrepareEpoch(long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark)
+            implements CoordinatorMessage {}
 
     /**
      * Stops the tasks of {@code attempt}, and of older attempts of its job, and frees their state unless it is kept.
@@ -103,6 +102,9 @@ public sealed interface CoordinatorMessage {
      */
     record Preload(long preloadId, Deployment deployment, List<PreloadedKeyGroup> keyGroups)
             implements CoordinatorMessage {}
+
+    /** Lets the job's preload continue up to a committed watermark. */
+    record AdvancePreload(long jobId, long watermark) implements CoordinatorMessage {}
 
     record PreloadedKeyGroup(int loopIndex, int stageId, int keyGroup) {}
 

@@ -1,10 +1,11 @@
 package dev.gangway.protocol.control;
 
+import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
-import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.wire.MessageCodec;
@@ -92,18 +93,18 @@ public sealed interface NodeMessage {
     record WorkerHeartbeat(long wallClockMs, List<MemberProgress> members) implements NodeMessage {}
 
     /**
-     * The oldest epoch that a member has not prepared.
+     * What keeps a member's {@code durableWatermark} from advancing.
      *
-     * @param stalledMs how long the member has made no progress on it
+     * @param stalledMs how long the member has made no progress
      * @param waitingFor the worker or log node ids that it waits for; empty if it is busy itself
-     * @param shuffleStep how many hops of the shuffle, over all rounds, have delivered the epoch's barrier to it
+     * @param shuffleStep how many hops of the shuffle, over all rounds, have delivered a later barrier to it
      * @param restoring whether it is still reading state from the changelog
      * @param metrics present about once a second
      */
     record MemberProgress(
             long attempt,
             int memberIndex,
-            long epoch,
+            long durableWatermark,
             long stalledMs,
             List<String> waitingFor,
             int shuffleStep,
@@ -143,24 +144,31 @@ public sealed interface NodeMessage {
     record Restored(long attempt) implements AttemptReport {}
 
     /**
-     * The member's rows and changelog blocks of {@code epoch}, and of all earlier epochs, are durable. After a new
-     * registration the worker repeats the reports of all epochs that it does not know to be committed, in order. The
-     * coordinator commits an epoch that every member has reported, and may skip to the newest such epoch if it keeps
-     * the newest checkpoint of each partition.
+     * A member's answer to {@link CoordinatorMessage.PrepareEpoch}. The epoch can be committed if all members answer
+     * with the same {@code watermark}.
      *
-     * @param watermark equal for all members
-     * @param checkpoints of some of its partitions; of all in an attempt's first epoch
-     * @param emitPositions all of its window key groups that are behind {@code watermark}
-     * @param stepDurationsUs one for each {@link EpochStep}
+     * @param watermark the requested one, unless a former leader has requested a higher one
+     * @param durableWatermark the log has synced the member's changelog entries, unique rows and exceptions below it
+     * @param awaitsInput whether only the watermark of its own input keeps {@code durableWatermark} from advancing
+     * @param checkpoints valid at {@code watermark}; of some of its partitions, and of all before the job's first commit
+     * @param emitPositions all of its window key groups whose durable rows are behind {@code watermark}
+     * @param counts the attempt's records below {@code watermark}
+     * @param inputDeletedThroughMs before the job's first commit, the largest append time of the input that the member
+     *     would have read if retention had not deleted it; otherwise {@link dev.gangway.protocol.job.Watermarks#MIN}
+     * @param slowestBarrier among those that have become durable since the previous answer
      */
     record EpochPrepared(
             long attempt,
             int memberIndex,
             long epoch,
             long watermark,
+            long durableWatermark,
+            boolean awaitsInput,
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
-            int[] stepDurationsUs)
+            RecordCounts counts,
+            long inputDeletedThroughMs,
+            @Nullable BarrierTrace slowestBarrier)
             implements AttemptReport {}
 
     /**

@@ -37,6 +37,29 @@ public record JobSpec(
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();
     }
 
+    /** How much input before a time can affect the rows from that time on. */
+    public long computeReadBackMs() {
+        return computeIdReadBackMs()
+                + windows.stream().mapToLong(Window::findLargestSizeMs).max().orElse(0);
+    }
+
+    /** How much input before a time can affect which copies from that time on are canonical. */
+    public long computeIdReadBackMs() {
+        return source.maxClockSkewMs() + (deduplicate == null ? 0 : deduplicate.retentionMs());
+    }
+
+    public JobSpec replaceStages(String newName, @Nullable Deduplicate newDeduplicate, List<Window> newWindows) {
+        return new JobSpec(
+                newName,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                newDeduplicate,
+                newWindows,
+                exceptionsTopic);
+    }
+
     public enum Format {
         AVRO,
         JSON
@@ -57,7 +80,7 @@ public record JobSpec(
      *
      * @param schema the text of the Avro schema; null for JSON
      * @param eventTimeField null if the event time is the append time
-     * @param startFromMs an append time, {@link #EARLIEST} or {@link #LATEST}
+     * @param startFromMs the effective time of the first rows, {@link #EARLIEST} or {@link #LATEST}
      */
     public record Source(
             String topic,
@@ -132,6 +155,20 @@ public record JobSpec(
             String outputTopic) {
         public long findLargestSizeMs() {
             return Collections.max(sizesMs);
+        }
+
+        /** The earliest start of a window whose row has a time ({@code window_end - 1}) of at least {@code rowTime}. */
+        public long findWindowStart(long rowTime) {
+            return Math.max(Watermarks.MIN, rowTime + 1 - findLargestSizeMs());
+        }
+
+        /** The inverse of {@link #findWindowStart}. */
+        public long findRowTime(long windowStart) {
+            return windowStart == Watermarks.MIN ? Watermarks.MIN : windowStart + findLargestSizeMs() - 1;
+        }
+
+        public Window replaceStageId(int newStageId) {
+            return new Window(newStageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic);
         }
     }
 }

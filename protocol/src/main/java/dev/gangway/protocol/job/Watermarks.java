@@ -8,10 +8,29 @@ public final class Watermarks {
     /** The watermark of a backfill job that has read all input. Every effective time is below it. */
     public static final long MAX = 1L << 61;
 
+    /**
+     * Barriers are multiples of this duration, and no combined count crosses one. So the changelog entries of a step add
+     * up to the same counts however the input was cut. Stored changelogs depend on the value.
+     */
+    public static final int STEP_MS = 10;
+
     private Watermarks() {}
 
     /** The watermark that a user sees. A backfill that is still scanning counts up from {@link #MIN}, which is no time. */
     public static long toReported(long watermark) {
         return watermark < MIN / 2 ? MIN : watermark;
+    }
+
+    /** The largest multiple of {@code intervalMs} that is at most {@code time}. {@link #MIN} and {@link #MAX} count as multiples. */
+    public static long roundDown(long time, long intervalMs) {
+        return time >= MAX ? MAX : Math.max(MIN, time - Math.floorMod(time, intervalMs));
+    }
+
+    public static long roundDownToStep(long time) {
+        return roundDown(time, STEP_MS);
+    }
+
+    public static long roundUpToStep(long time) {
+        return time <= MIN ? MIN : roundDownToStep(time + STEP_MS - 1);
     }
 }

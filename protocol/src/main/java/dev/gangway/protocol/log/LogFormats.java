@@ -1,8 +1,5 @@
 package dev.gangway.protocol.log;
 
-import static dev.gangway.protocol.wire.BinaryFormat.readInts;
-import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
-
 import dev.gangway.protocol.log.LogRequest.Append;
 import dev.gangway.protocol.log.LogRequest.FetchChangelog;
 import dev.gangway.protocol.log.LogRequest.FetchInput;
@@ -16,7 +13,7 @@ import dev.gangway.protocol.wire.BinaryFormat;
 /** The formats of the frequent requests and responses. A change needs a new {@link #VERSION}. */
 final class LogFormats {
     /** Log nodes share their port with replication, whose frames begin with a version of at least 128. */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private static final BinaryFormat<InputPosition> INPUT_POSITION = new BinaryFormat<>(
             InputPosition.class,
@@ -46,27 +43,34 @@ final class LogFormats {
             },
             in -> new InputPartition(in.readInt(), in.readInt(), in.readLong(), in.readLong(), EVENT.readList(in)));
 
+    private static final BinaryFormat<LogRequest.Range> RANGE = new BinaryFormat<>(
+            LogRequest.Range.class,
+            (out, range) -> {
+                out.writeInt(range.topicId()).writeInt(range.partition());
+                range.previousEnd().writeTo(out);
+                range.start().writeTo(out);
+                range.end().writeTo(out);
+                out.writeInt(range.byteCount());
+            },
+            in -> new LogRequest.Range(
+                    in.readInt(),
+                    in.readInt(),
+                    OutputPosition.readFrom(in),
+                    OutputPosition.readFrom(in),
+                    OutputPosition.readFrom(in),
+                    in.readInt()));
+
+    private static final BinaryFormat<LogResponse.Refusal> REFUSAL = new BinaryFormat<>(
+            LogResponse.Refusal.class,
+            (out, refusal) -> refusal.position().writeTo(out.writeInt(refusal.rangeIndex())),
+            in -> new LogResponse.Refusal(in.readInt(), OutputPosition.readFrom(in)));
+
     static final BinaryFormat<Append> APPEND = new BinaryFormat<>(
             Append.class,
-            (out, append) -> {
-                out.writeLong(append.requestId())
-                        .writeInt(append.shardId())
-                        .writeLong(append.attempt())
-                        .writeLong(append.epoch())
-                        .writeInt(append.memberIndex())
-                        .writeLong(append.sequence());
-                writeInts(out, append.topicIds());
-                writeInts(out, append.partitions());
-            },
-            in -> new Append(
-                    in.readLong(),
-                    in.readInt(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readInt(),
-                    in.readLong(),
-                    readInts(in),
-                    readInts(in)));
+            (out, append) -> RANGE.writeList(
+                    out.writeLong(append.requestId()).writeInt(append.shardId()).writeLong(append.fence()),
+                    append.ranges()),
+            in -> new Append(in.readLong(), in.readInt(), in.readLong(), RANGE.readList(in)));
 
     static final BinaryFormat<FetchInput> FETCH_INPUT = new BinaryFormat<>(
             FetchInput.class,
@@ -74,11 +78,17 @@ final class LogFormats {
                 out.writeLong(fetch.requestId())
                         .writeInt(fetch.shardId())
                         .writeInt(fetch.topicId())
-                        .writeLong(fetch.topologyVersion());
+                        .writeLong(fetch.topologyVersion())
+                        .writeLong(fetch.minClockMs());
                 INPUT_POSITION.writeList(out, fetch.positions());
             },
             in -> new FetchInput(
-                    in.readLong(), in.readInt(), in.readInt(), in.readLong(), INPUT_POSITION.readList(in)));
+                    in.readLong(),
+                    in.readInt(),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    INPUT_POSITION.readList(in)));
 
     static final BinaryFormat<FetchChangelog> FETCH_CHANGELOG = new BinaryFormat<>(
             FetchChangelog.class,
@@ -86,8 +96,7 @@ final class LogFormats {
                     .writeInt(fetch.shardId())
                     .writeInt(fetch.topicId())
                     .writeInt(fetch.partition())
-                    .writeLong(fetch.attempt())
-                    .writeLong(fetch.epoch())
+                    .writeLong(fetch.topologyVersion())
                     .writeLong(fetch.afterTimestampMs())
                     .writeInt(fetch.maxBytes()),
             in -> new FetchChangelog(
@@ -97,11 +106,12 @@ final class LogFormats {
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
-                    in.readLong(),
                     in.readInt()));
 
     static final BinaryFormat<Appended> APPENDED = new BinaryFormat<>(
-            Appended.class, (out, appended) -> out.writeLong(appended.requestId()), in -> new Appended(in.readLong()));
+            Appended.class,
+            (out, appended) -> REFUSAL.writeList(out.writeLong(appended.requestId()), appended.refusals()),
+            in -> new Appended(in.readLong(), REFUSAL.readList(in)));
 
     static final BinaryFormat<Input> INPUT = new BinaryFormat<>(
             Input.class,

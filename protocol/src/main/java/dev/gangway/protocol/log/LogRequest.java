@@ -26,42 +26,46 @@ public sealed interface LogRequest {
     }
 
     /**
-     * Appends a job's batches as one atomic entry; answered when a majority has synced it. The payload holds one record
-     * batch for each element of {@code topicIds} and {@code partitions}, in order; a partition may repeat. The log
-     * assigns offsets and keeps the batches' timestamps. A leader that has not yet fenced {@code attempt} waits for it.
-     * Gets {@code OUT_OF_RANGE} if the shard has lost committed data.
+     * Appends ranges of a job's partitions; answered when a majority has synced those that the leader accepts. The
+     * payload holds the record batches of each range, in order. The log assigns offsets and keeps the timestamps.
+     * Gets {@code FENCED} after a later fence, and {@code OUT_OF_RANGE} if the shard has lost committed data.
      *
-     * <p>Within an attempt, a partition's batches must come from one member, in epoch order, and a retry must repeat
-     * the payload. Every leader then assigns the same offsets, so a deposed one shows no row that another contradicts.
+     * <p>Rows are a function of the input, so it does not matter which attempt appends a range, or how often it tries.
      *
-     * @param sequence counts from 0 for each (shard, attempt, memberIndex). A repeated sequence is acknowledged, once
-     *     durable, without a second append; one after a gap gets {@code RETRY}
+     * @param fence see {@link dev.gangway.protocol.cluster.JobFence}
      */
-    record Append(
-            long requestId,
-            int shardId,
-            long attempt,
-            long epoch,
-            int memberIndex,
-            long sequence,
-            int[] topicIds,
-            int[] partitions)
-            implements LogRequest {
-        public Append {
-            if (topicIds.length != partitions.length) {
-                throw new IllegalArgumentException(
-                        "topicIds.length=" + topicIds.length + " must equal partitions.length=" + partitions.length);
-            }
+    record Append(long requestId, int shardId, long fence, List<Range> ranges) implements LogRequest {}
+
+    /**
+     * The rows of one partition from {@code start} up to {@code end}; at least one. The writer knows that the log lacks
+     * no row between {@code previousEnd} and {@code start}, so an idle partition needs no append to advance.
+     */
+    record Range(
+            int topicId,
+            int partition,
+            OutputPosition previousEnd,
+            OutputPosition start,
+            OutputPosition end,
+            int byteCount) {
+        /** An earlier position would leave a gap, and a later one would repeat rows. */
+        public boolean continuesAt(OutputPosition position) {
+            return !position.isBefore(previousEnd) && !start.isBefore(position);
         }
     }
 
     /**
-     * Reads partitions of one input shard. It never waits for data, but if the shard's replicated clock is more than a
-     * few milliseconds old, the leader advances it first.
+     * Reads partitions of one input shard. The leader answers once its committed clock has reached {@code minClockMs},
+     * and writes a clock entry if no batch advances it. So a reader asks in advance, and gets the input as it commits.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      */
-    record FetchInput(long requestId, int shardId, int topicId, long topologyVersion, List<InputPosition> positions)
+    record FetchInput(
+            long requestId,
+            int shardId,
+            int topicId,
+            long topologyVersion,
+            long minClockMs,
+            List<InputPosition> positions)
             implements LogRequest {
         public FetchInput {
             positions = List.copyOf(positions);
@@ -78,17 +82,18 @@ public sealed interface LogRequest {
     record InputPosition(int partition, long offset, long clockMs, int maxBytes) {}
 
     /**
-     * Reads the committed batches of one changelog partition whose timestamp is above {@code afterTimestampMs}.
-     * Timestamps increase strictly within a partition. Waits until the shard has fenced {@code attempt} or a later one,
-     * and {@code epoch} is visible. Gets {@code OUT_OF_RANGE} if retention has deleted such a batch.
+     * Reads the batches of one changelog partition whose timestamp is above {@code afterTimestampMs}. Timestamps
+     * increase strictly within a partition. Gets {@code OUT_OF_RANGE} if retention has deleted such a batch.
+     *
+     * @param topologyVersion a node with an older topology answers {@code RETRY}. So the answer has every batch of the
+     *     epochs that were committed before the reader received its next topology
      */
     record FetchChangelog(
             long requestId,
             int shardId,
             int topicId,
             int partition,
-            long attempt,
-            long epoch,
+            long topologyVersion,
             long afterTimestampMs,
             int maxBytes)
             implements LogRequest {}

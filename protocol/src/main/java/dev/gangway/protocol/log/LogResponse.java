@@ -17,13 +17,17 @@ public sealed interface LogResponse {
     enum Code {
         /** Not the serving leader, or temporarily unable. */
         RETRY,
-        /** A later attempt has fenced the writer. */
+        /** The job has a later fence than the writer. */
         FENCED,
         /** The requested data no longer exists. */
         OUT_OF_RANGE
     }
 
-    record Appended(long requestId) implements LogResponse {}
+    /** Every range of the request is durable, unless it is among {@code refusals}. */
+    record Appended(long requestId, List<Refusal> refusals) implements LogResponse {}
+
+    /** The request's range at {@code rangeIndex} does not continue at its partition's durable {@code position}. */
+    record Refusal(int rangeIndex, OutputPosition position) {}
 
     /** The payload holds the record batches of each element of {@code partitions}, in the order of the request. */
     record Input(long requestId, List<InputPartition> partitions) implements LogResponse {}
@@ -44,6 +48,10 @@ public sealed interface LogResponse {
      */
     record Changelog(long requestId, boolean complete) implements LogResponse {}
 
-    /** In the order of the request's partitions. */
-    record Offsets(long requestId, long[] offsets, long[] endOffsets) implements LogResponse {}
+    /**
+     * In the order of the request's partitions.
+     *
+     * @param deletedThroughMs the largest append time that retention has deleted from them; the smallest long if none
+     */
+    record Offsets(long requestId, long[] offsets, long[] endOffsets, long deletedThroughMs) implements LogResponse {}
 }

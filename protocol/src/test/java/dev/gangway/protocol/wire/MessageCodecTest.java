@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,18 +31,32 @@ final class MessageCodecTest {
     static Stream<Arguments> listMessages() {
         LogEvent event = new LogEvent(LogEvent.Kind.PRODUCER_CLOSED, 6, 7, 8);
         return Stream.of(
-                arguments(LogRequest.CODEC, new LogRequest.Append(1, 2, 3, 4, 5, 6, new int[] {7}, new int[] {8})),
                 arguments(
                         LogRequest.CODEC,
-                        new LogRequest.FetchInput(1, 2, 3, 4, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
-                arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, 6, Long.MIN_VALUE, 8)),
-                arguments(LogResponse.CODEC, new LogResponse.Appended(1)),
+                        new LogRequest.Append(
+                                1,
+                                2,
+                                3,
+                                List.of(new LogRequest.Range(
+                                        4,
+                                        5,
+                                        new OutputPosition(6, 7),
+                                        new OutputPosition(8, 9),
+                                        new OutputPosition(10, 11),
+                                        12)))),
+                arguments(
+                        LogRequest.CODEC,
+                        new LogRequest.FetchInput(1, 2, 3, 4, 9, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
+                arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 8)),
+                arguments(
+                        LogResponse.CODEC,
+                        new LogResponse.Appended(1, List.of(new LogResponse.Refusal(2, new OutputPosition(3, 4))))),
                 arguments(
                         LogResponse.CODEC,
                         new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
-                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.CloseEpoch(1, 2, 3)),
+                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5)),
                 arguments(
                         NodeMessage.CODEC,
                         new NodeMessage.EpochPrepared(
@@ -47,9 +64,13 @@ final class MessageCodecTest {
                                 2,
                                 3,
                                 4,
+                                13,
+                                true,
                                 List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
                                 List.of(new EmitPosition(8, 9, 10)),
-                                new int[] {11, 12})));
+                                new RecordCounts(14, 15, 16, 17, 18, 19),
+                                20,
+                                new BarrierTrace(21, new int[] {11, 12}))));
     }
 
     @ParameterizedTest

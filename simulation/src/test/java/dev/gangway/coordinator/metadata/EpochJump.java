@@ -2,6 +2,8 @@ package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.RecordCounts;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Objects;
 
@@ -29,6 +31,8 @@ public final class EpochJump {
                         last.watermark(),
                         List.of(),
                         last.emitPositions(),
+                        RecordCounts.ZERO,
+                        Watermarks.MIN,
                         job.progress().commitTimeMs()),
                 new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "aged", null, null));
         return MetadataCodec.encodeValue(new Command(1, metadata.getLastCommandId(), changes));

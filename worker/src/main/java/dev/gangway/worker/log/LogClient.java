@@ -70,6 +70,10 @@ public final class LogClient {
         queuesByShardId.values().forEach(ShardQueue::followLeader);
     }
 
+    public long getTopologyVersion() {
+        return topologyVersion;
+    }
+
     public boolean hasTopic(int topicId) {
         return topicsById.containsKey(topicId);
     }

@@ -1,7 +1,7 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
@@ -39,13 +39,12 @@ public final class ChangelogFetcher {
         this.deployment = deployment;
     }
 
-    /** Applies the next batches, up to {@code maxTimestamp}. The log first waits until {@code epoch} is visible. */
-    public void fetchBatches(KeyGroupReplica replica, long epoch, long maxTimestamp, Consumer<Result> callback) {
+    /** Applies the next entries below {@code watermark}, which is durable. */
+    public void fetchBatches(KeyGroupReplica replica, long watermark, Consumer<Result> callback) {
         requestBatches(
                 replica.getId(),
-                epoch,
                 replica.getAppliedThrough(),
-                maxTimestamp,
+                watermark,
                 FETCH_BYTES,
                 batches -> callback.accept(batches.applyTo(replica)));
     }
@@ -58,15 +57,10 @@ public final class ChangelogFetcher {
         restoreAfter(replica, replica.getAppliedThrough(), callback);
     }
 
-    /** Reads the next committed batches for a copy. */
-    void fetchCopyBatches(KeyGroupId id, long afterTimestamp, boolean sharesLoop, Consumer<Batches> callback) {
-        requestBatches(
-                id,
-                deployment.base().epoch(),
-                afterTimestamp,
-                Watermarks.MAX,
-                sharesLoop ? SHARED_LOOP_FETCH_BYTES : FETCH_BYTES,
-                callback);
+    /** Reads the next entries below the committed {@code watermark} for a copy. */
+    void fetchCopyBatches(
+            KeyGroupId id, long afterTimestamp, long watermark, boolean sharesLoop, Consumer<Batches> callback) {
+        requestBatches(id, afterTimestamp, watermark, sharesLoop ? SHARED_LOOP_FETCH_BYTES : FETCH_BYTES, callback);
     }
 
     public void close() {
@@ -76,7 +70,7 @@ public final class ChangelogFetcher {
 
     private void restoreAfter(KeyGroupReplica replica, long afterTimestamp, Consumer<Result> callback) {
         Deployment.CommittedEpoch base = deployment.base();
-        requestBatches(replica.getId(), base.epoch(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
+        requestBatches(replica.getId(), afterTimestamp, base.watermark(), FETCH_BYTES, batches -> {
             if (batches.result() == Result.PARTIAL) {
                 restoreAfter(replica, batches.getLastTimestamp(), callback);
             }
@@ -90,12 +84,7 @@ public final class ChangelogFetcher {
     }
 
     private void requestBatches(
-            KeyGroupId id,
-            long epoch,
-            long afterTimestamp,
-            long maxTimestamp,
-            int maxBytes,
-            Consumer<Batches> callback) {
+            KeyGroupId id, long afterTimestamp, long maxTimestamp, int maxBytes, Consumer<Batches> callback) {
         int topicId = deployment.findStage(id.stageId()).changelogTopicId();
         if (!log.hasTopic(topicId)) {
             // The job has ended or lost the stage. The topology says so just before the message that ends the attempt.
@@ -106,14 +95,7 @@ public final class ChangelogFetcher {
                 this,
                 shardId,
                 requestId -> new LogRequest.FetchChangelog(
-                        requestId,
-                        shardId,
-                        topicId,
-                        id.keyGroup(),
-                        deployment.attempt(),
-                        epoch,
-                        afterTimestamp,
-                        maxBytes),
+                        requestId, shardId, topicId, id.keyGroup(), log.getTopologyVersion(), afterTimestamp, maxBytes),
                 Unpooled.EMPTY_BUFFER,
                 (response, payload) -> {
                     if (response instanceof LogResponse.Changelog changelog) {
@@ -129,11 +111,12 @@ public final class ChangelogFetcher {
         List<byte[]> batches = new ArrayList<>();
         while (payload.isReadable()) {
             int index = payload.readerIndex();
-            if (payload.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET) > maxTimestamp) {
-                return new Batches(batches, Result.COMPLETE);
-            }
             byte[] batch = new byte[RecordBatches.getSize(payload, index)];
             payload.readBytes(batch);
+            if (ChangelogBatches.getTimestamp(batch) > maxTimestamp) {
+                batches.addAll(ChangelogBatches.sliceBatch(batch, Long.MIN_VALUE, maxTimestamp));
+                return new Batches(batches, Result.COMPLETE);
+            }
             batches.add(batch);
         }
         return new Batches(batches, complete ? Result.COMPLETE : Result.PARTIAL);
@@ -147,7 +130,7 @@ public final class ChangelogFetcher {
         }
 
         long getLastTimestamp() {
-            return KeyGroupReplica.getTimestamp(batches.get(batches.size() - 1));
+            return ChangelogBatches.getTimestamp(batches.get(batches.size() - 1));
         }
     }
 }

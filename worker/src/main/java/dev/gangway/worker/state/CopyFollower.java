@@ -46,6 +46,9 @@ public final class CopyFollower {
         /** The size below which the copy only stores its entries. A larger one is ready to take over at once. */
         long getMaxStoredBytes(KeyGroupId id);
 
+        /** Copies get the entries below this watermark. */
+        long getCommittedWatermark();
+
         /** Whether tasks run on the loop. */
         boolean sharesLoop();
 
@@ -93,12 +96,13 @@ public final class CopyFollower {
     }
 
     private void fetchBatches(KeyGroupReplica replica, long afterTimestamp) {
-        changelog.fetchCopyBatches(replica.getId(), afterTimestamp, policy.sharesLoop(), response -> {
-            responses.add(response);
-            if (responses.size() == 1) {
-                beginResponse(replica);
-            }
-        });
+        changelog.fetchCopyBatches(
+                replica.getId(), afterTimestamp, policy.getCommittedWatermark(), policy.sharesLoop(), response -> {
+                    responses.add(response);
+                    if (responses.size() == 1) {
+                        beginResponse(replica);
+                    }
+                });
     }
 
     private void beginResponse(KeyGroupReplica replica) {

@@ -1,17 +1,16 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.RecordBatches;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
  *
  * <p>Invariant: the state holds exactly the changelog entries with an effective time below {@code appliedThrough}.
- * Those below {@code committedThrough} are known to be committed; the rest were written by {@code writerAttempt}.
+ * Those below {@code committedThrough} are known to be committed. Every attempt computes the same state.
  */
 public abstract class KeyGroupReplica {
     /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
@@ -25,8 +24,6 @@ public abstract class KeyGroupReplica {
     private long releasedThrough = Watermarks.MIN;
     /** The replica has never held the entries that only output up to this position depends on. */
     private long startPosition = Watermarks.MIN;
-
-    private long writerAttempt;
 
     private boolean storesOnly = true;
 
@@ -42,11 +39,6 @@ public abstract class KeyGroupReplica {
     /** Indexes or counts stored entries of a copy, with about {@code maxWork} visits of an entry. */
     abstract void followAppliedBatches(int maxWork);
 
-    /** The watermark up to which a changelog batch completes the state. */
-    public static long getTimestamp(byte[] batch) {
-        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
-    }
-
     public KeyGroupId getId() {
         return id;
     }
@@ -55,7 +47,7 @@ public abstract class KeyGroupReplica {
         return appliedThrough;
     }
 
-    /** Ignores a batch that the state already holds. */
+    /** Ignores the entries that the state already holds. */
     public void applyBatch(byte[] batch) {
         addBatch(batch, false);
     }
@@ -73,23 +65,21 @@ public abstract class KeyGroupReplica {
             addBatch(batch, true);
             byteCount += batch.length;
         }
-        // The first batch may begin below the start position, so a copy must not advance before it.
+
         followAppliedBatches(
                 storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
         markCommitted(appliedThrough, appliedThrough);
     }
 
     private void addBatch(byte[] batch, boolean storeOnly) {
-        long timestamp = getTimestamp(batch);
-        if (timestamp <= appliedThrough) {
-            return;
+        for (byte[] slice : ChangelogBatches.sliceBatch(batch, appliedThrough, Long.MAX_VALUE)) {
+            if (storeOnly) {
+                getState().storeChangelog(slice, 0, slice.length);
+            } else {
+                getState().applyChangelog(slice, 0, slice.length);
+            }
+            appliedThrough = ChangelogBatches.getTimestamp(slice);
         }
-        if (storeOnly) {
-            getState().storeChangelog(batch, 0, batch.length);
-        } else {
-            getState().applyChangelog(batch, 0, batch.length);
-        }
-        appliedThrough = timestamp;
     }
 
     /** Records that the state holds every entry below {@code watermark}. */
@@ -109,9 +99,9 @@ public abstract class KeyGroupReplica {
     }
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
-    void startAt(long position, long attempt) {
+    void startAt(long position) {
         startPosition = position;
-        resetVersion(Math.max(Watermarks.MIN, position - getState().getHistoryMs()), position, attempt);
+        resetVersion(Math.max(Watermarks.MIN, position - getState().getHistoryMs()), position);
     }
 
     boolean isCommitted() {
@@ -119,21 +109,18 @@ public abstract class KeyGroupReplica {
     }
 
     /**
-     * Undoes what {@code base} has not committed, for use by {@code attempt}. Only the attempt that committed
-     * {@code base} wrote what it commits; the state of any other attempt returns to the last commit that this replica
-     * saw.
+     * Undoes what {@code base} has not committed.
      *
      * @return false if the replica is too old, began too late, or has freed too much, to continue from {@code position}
      */
-    boolean undoTo(Deployment.CommittedEpoch base, long position, long attempt) {
-        long watermark =
-                Math.min(base.watermark(), writerAttempt == base.attempt() ? appliedThrough : committedThrough);
+    boolean undoTo(Deployment.CommittedEpoch base, long position) {
+        long watermark = Math.min(base.watermark(), appliedThrough);
         if (position < startPosition
                 || Math.min(watermark, position) < releasedThrough
                 || watermark < position - getState().getHistoryMs()) {
             return false;
         }
-        resetVersion(watermark, position, attempt);
+        resetVersion(watermark, position);
         return true;
     }
 
@@ -141,10 +128,9 @@ public abstract class KeyGroupReplica {
         return appliedThrough > watermark;
     }
 
-    private void resetVersion(long watermark, long position, long attempt) {
+    private void resetVersion(long watermark, long position) {
         undoState(watermark, position);
         appliedThrough = watermark;
         committedThrough = watermark;
-        writerAttempt = attempt;
     }
 }

@@ -61,7 +61,7 @@ public final class ReplicaStore {
         for (KeyGroupReplica replica : List.copyOf(replicas.values())) {
             if (!isOwned(replica.getId())
                     && !replica.isCommitted()
-                    && !replica.undoTo(deployment.base(), deployment.base().watermark(), deployment.attempt())) {
+                    && !replica.undoTo(deployment.base(), deployment.base().watermark())) {
                 dropCopy(replica.getId());
             }
         }
@@ -126,7 +126,7 @@ public final class ReplicaStore {
 
     private KeyGroupReplica resetReplica(Deployment deployment, KeyGroupId id, long position) {
         KeyGroupReplica replica = replicas.get(id);
-        return replica != null && replica.undoTo(deployment.base(), position, deployment.attempt())
+        return replica != null && replica.undoTo(deployment.base(), position)
                 ? replica
                 : createReplica(deployment, id, position);
     }
@@ -139,7 +139,7 @@ public final class ReplicaStore {
                         deployment.spec(),
                         deployment.findStage(id.stageId()).historyStart(),
                         memory);
-        replica.startAt(position, deployment.attempt());
+        replica.startAt(position);
         closeReplica(replicas.put(id, replica));
         return replica;
     }

@@ -6,12 +6,13 @@ import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import dev.gangway.shuffle.Shuffle;
 import dev.gangway.shuffle.ShuffleConfig;
-import dev.gangway.worker.log.EpochAppender;
+import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupReplica;
 import java.util.Arrays;
@@ -23,17 +24,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tasks of one attempt on one data loop. Transitions: PREPARED to RUNNING, and either to CLOSED.
  *
- * <p>An epoch passes through the member in four steps, and several epochs overlap:
+ * <p>A barrier passes through the member in four steps, and many barriers overlap:
  *
  * <ol>
- *   <li>The source sends its barrier into round 0.
- *   <li>Round 0 completes, which fixes the job's watermark. Deduplication releases the records below it, and sends the
- *       barrier into round 1.
- *   <li>Round 1 completes. The windows append their input and write their rows.
- *   <li>The log has synced all of it, and the member reports the epoch to the coordinator.
+ *   <li>The source sends it into round 0 when its watermark has reached the next multiple of the barrier interval.
+ *   <li>Round 0 delivers the minimum over all members. Deduplication releases the records below it, and sends it into
+ *       round 1.
+ *   <li>Round 1 delivers the minimum. The windows append their input and write their rows.
+ *   <li>Each shard shows its rows as soon as it has synced them.
  * </ol>
  *
- * A job without deduplication, or without windows, has no round 1.
+ * A job without deduplication, or without windows, has no round 1. The coordinator takes no part: it commits epochs
+ * behind these steps, through the {@link EpochReporter}.
  */
 public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberScheduler.Schedulable {
 
@@ -53,10 +55,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final boolean hasSecondRound;
     private final Shuffle shuffle;
-    private final EpochAppender appender;
+    private final OutputAppender appender;
     private final ChangelogFetcher changelog;
-    private final EpochStopwatch stopwatch;
-    private final EpochTracker epochs;
+    private final BarrierStopwatch stopwatch;
+    private final EpochReporter epochs;
     private final SourceTask source;
     private final DeduplicateTask deduplicate;
     private final WindowTask windows;
@@ -64,7 +66,6 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final MemberScheduler.Registration registration;
     private State state = State.PREPARED;
     private long lastProgressNs;
-    private long committedWatermark;
 
     /** {@code reports} receives the messages for the coordinator. */
     public GroupMember(
@@ -89,23 +90,23 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 addresses,
                 services.experiments().chooseCells(addresses),
                 hasSecondRound ? 2 : 1,
-                deployment.base().epoch(),
+                deployment.base().watermark(),
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
-        appender = new EpochAppender(
+        appender = new OutputAppender(
                 services.log(),
-                deployment.attempt(),
-                memberIndex,
+                deployment.fence(),
                 budget.computeAppendBytes(),
-                this::schedulePoll,
+                this::handleAppended,
                 this::failPermanently);
         changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
-        committedWatermark = deployment.base().watermark();
-        stopwatch = new EpochStopwatch(services.loop());
-        epochs = new EpochTracker(deployment, memberIndex, stopwatch);
+
+        stopwatch = new BarrierStopwatch(services.loop());
+
         source = new SourceTask(this, stopwatch, budget);
         deduplicate = new DeduplicateTask(this, changelog, replicas);
         windows = new WindowTask(this, changelog, replicas);
+        epochs = new EpochReporter(this, source, deduplicate, windows, stopwatch);
         meter = new MemberMeter(memberIndex, source, deduplicate, windows);
         registration = services.scheduler().registerMember(this);
     }
@@ -119,19 +120,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         }
     }
 
-    public void closeEpoch(long epoch, long committedEpoch) {
-        if (state != State.RUNNING) {
-            return;
-        }
-        if (source.getClosedEpoch() == epochs.getReportedEpoch()) {
-            lastProgressNs = services.loop().getNanoTime();
-        }
-        source.closeEpoch(epoch);
-        NodeMessage.EpochPrepared committed = epochs.commitEpoch(committedEpoch);
-        if (committed != null) {
-            committedWatermark = committed.watermark();
-            deduplicate.markCommitted(committed.watermark());
-            windows.markCommitted(new Barrier(committed.epoch(), committed.watermark()), committed.emitPositions());
+    public void prepareEpoch(CoordinatorMessage.PrepareEpoch request) {
+        if (state == State.RUNNING) {
+            reports.accept(epochs.prepareEpoch(request));
         }
     }
 
@@ -160,7 +151,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     public long getCommittedWatermark() {
-        return committedWatermark;
+        return epochs.getCommittedWatermark();
     }
 
     @Override
@@ -173,17 +164,18 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
-        long epoch = epochs.getReportedEpoch() + 1;
-        boolean epochClosed = source.getClosedEpoch() >= epoch;
-        long stalledMs =
-                epochClosed ? TimeUnit.NANOSECONDS.toMillis(services.loop().getNanoTime() - lastProgressNs) : 0;
+        long watermark = epochs.findDurableWatermark();
+        long nowNs = services.loop().getNanoTime();
+        if (!deduplicate.isRestoring() && source.awaitsInput(watermark)) {
+            lastProgressNs = nowNs;
+        }
         return new NodeMessage.MemberProgress(
                 deployment.attempt(),
                 memberIndex,
-                epoch,
-                stalledMs,
-                epochClosed ? listAwaitedNodes(epoch) : List.of(),
-                shuffle.countCompleteHops(epoch),
+                watermark,
+                TimeUnit.NANOSECONDS.toMillis(nowNs - lastProgressNs),
+                listAwaitedNodes(watermark),
+                shuffle.countCompleteHops(watermark),
                 deduplicate.isRestoring(),
                 metrics);
     }
@@ -206,14 +198,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
-    public void onBarrier(int round, long epoch, long watermark) {
-        Barrier barrier = new Barrier(epoch, watermark);
-        stopwatch.finishStep(epoch, round == SourceTask.ROUND ? EpochStep.FIRST_SHUFFLE : EpochStep.SECOND_SHUFFLE);
+    public void onBarrier(int round, long watermark) {
         if (round == SourceTask.ROUND) {
-            epochs.closeEpoch(source.takeCheckpoints(barrier));
-            deduplicate.addBarrier(barrier);
+            stopwatch.finishStep(EpochStep.FIRST_SHUFFLE, watermark);
+            source.advanceJobWatermark(watermark);
+            deduplicate.addBarrier(watermark);
         } else {
-            windows.addBarrier(barrier);
+            stopwatch.finishStep(EpochStep.SECOND_SHUFFLE, watermark);
+            windows.addBarrier(watermark);
         }
         schedulePoll();
     }
@@ -261,7 +253,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
-    public EpochAppender getAppender() {
+    public OutputAppender getAppender() {
         return appender;
     }
 
@@ -281,8 +273,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         if (state != State.RUNNING) {
             return false;
         }
-        epochs.reportEpochs(appender, reports);
-        source.resumeBacklog();
+        source.resumeInput();
         long startNs = services.loop().getNanoTime();
         long nowNs = startNs;
         try {
@@ -302,48 +293,58 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         return nowNs - startNs >= quantumNs;
     }
 
-    /** The oldest epoch comes first, and lagging key groups get the time that remains. Returns false when idle. */
+    /** The oldest barrier comes first, and lagging key groups get the time that remains. Returns false when idle. */
     private boolean runOperatorSlice() {
         if (windows.isReady()) {
-            Barrier barrier = windows.runSlice();
-            if (barrier != null) {
-                appender.flushEpoch(barrier.epoch());
-                epochs.finishEpoch(barrier, windows.takeEmitPositions(barrier.watermark()));
-                epochs.reportEpochs(appender, reports);
+            if (windows.runSlice()) {
+                stopwatch.finishStep(EpochStep.WINDOWS, windows.getWatermark());
+                appender.flushRanges();
+                timeDurableRows();
             }
-            return true;
-        }
-        if (deduplicate.isReady(hasSecondRound)) {
-            Barrier barrier = deduplicate.runSlice();
-            if (barrier != null) {
-                finishDeduplication(barrier);
+        } else if (deduplicate.isReady(hasSecondRound)) {
+            if (deduplicate.runSlice()) {
+                finishDeduplication(deduplicate.getWatermark());
             }
-            return true;
-        }
-        // The whole group waits for the ids, so their restore has the loop to itself.
-        return !deduplicate.isRestoring() && windows.runBackgroundSlice();
-    }
-
-    private void finishDeduplication(Barrier barrier) {
-        stopwatch.finishStep(barrier.epoch(), EpochStep.DEDUPLICATE);
-        if (hasSecondRound) {
-            shuffle.sendBarrier(DeduplicateTask.ROUND, barrier.epoch(), barrier.watermark());
+        } else if (!deduplicate.isRestoring() && windows.runBackgroundSlice()) {
+            // The whole group waits for the ids, so their restore has the loop to itself.
+            appender.flushRanges();
         } else {
-            windows.addBarrier(barrier);
+            return false;
+        }
+        appender.flushFullRequests();
+        return true;
+    }
+
+    private void finishDeduplication(long watermark) {
+        stopwatch.finishStep(EpochStep.DEDUPLICATE, watermark);
+        if (hasSecondRound) {
+            shuffle.sendBarrier(DeduplicateTask.ROUND, watermark);
+        } else {
+            windows.addBarrier(watermark);
         }
     }
 
-    private List<String> listAwaitedNodes(long epoch) {
-        if (epochs.isWaitingForLog() || !appender.isWritable()) {
+    private void handleAppended() {
+        timeDurableRows();
+        schedulePoll();
+    }
+
+    private void timeDurableRows() {
+        stopwatch.finishStep(EpochStep.APPEND, Math.min(epochs.findDurableWatermark(), windows.findVisibleTime()));
+    }
+
+    /** The nodes that keep the durable watermark at {@code watermark}. */
+    private List<String> listAwaitedNodes(long watermark) {
+        if (windows.getWatermark() > watermark || !appender.isWritable()) {
             return services.log().listAwaitedNodes(appender);
         }
-        if (source.getSentEpoch() < epoch) {
+        if (source.getSentWatermark() <= watermark && shuffle.isWritable(SourceTask.ROUND)) {
             return services.log().listAwaitedNodes(source);
         }
         if (deduplicate.isRestoring()) {
             return services.log().listAwaitedNodes(changelog);
         }
-        return Arrays.stream(shuffle.listAwaitedMembers(epoch))
+        return Arrays.stream(shuffle.listAwaitedMembers(watermark))
                 .mapToObj(member -> deployment.members().get(member).workerId())
                 .distinct()
                 .toList();

@@ -30,6 +30,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return memoryLimitBytes / 16;
     }
 
+    /** The input that may be released beyond the committed epoch. */
+    long computeLeadBytes() {
+        return Math.max(4 * computeEpochBytes(), Math.min(memoryLimitBytes / 16, 32 * MIB));
+    }
+
     long computeShuffleBytes() {
         return Math.min(memoryLimitBytes / 16, 64 * MIB);
     }

@@ -1,7 +1,6 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.deduplicate.DeduplicateOperator;
-import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -43,15 +42,10 @@ final class MemberMeter {
         InputPartition slowest = source.getPartitions().stream()
                 .min(Comparator.comparingLong(partition -> partition.getReader().getScanWatermark()))
                 .orElse(null);
-        SourceOperator classes = source.getOperator();
+
         return new MemberMetrics(
                 memberIndex,
-                classes.getOnTimeCount(),
-                deduplicator == null ? classes.getLateCount() : deduplicator.getLateCount(),
-                classes.getExpiredCount(),
-                classes.getFutureCount(),
-                classes.getMalformedCount(),
-                deduplicator == null ? 0 : deduplicator.getDuplicateCount(),
+                source.getOperator().getCounts().getRecordCount(),
                 rowCounts,
                 source.getPartitions().stream()
                         .mapToLong(InputPartition::getLag)

@@ -5,7 +5,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
 
 /**
- * Sends each record, in one shuffle round, to the owner of its key group. Exceptions go to the first stage's owners.
+ * Sends each record, in one shuffle round, to the owner of its key group.
  */
 final class ShuffleRouter implements RecordRouter {
     private final Shuffle shuffle;
@@ -17,7 +17,7 @@ final class ShuffleRouter implements RecordRouter {
         this.round = round;
         Deployment deployment = context.getDeployment();
         deployment.stages().forEach(stage -> ownersByStageId[stage.stageId()] = stage.keyGroupOwners());
-        ownersByStageId[EXCEPTIONS_STAGE_ID] = deployment.stages().get(0).keyGroupOwners();
+        ownersByStageId[EXCEPTIONS_STAGE_ID] = deployment.exceptionOwners();
     }
 
     @Override

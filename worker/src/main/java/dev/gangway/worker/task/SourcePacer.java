@@ -13,8 +13,7 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Decides what one member reads next, and how far its barriers go. An epoch releases about {@code epochBytes} at most,
- * so commits continue through a backlog.
+ * Decides what one member reads next.
  *
  * <p>The member reads up to the <b>read-ahead limit</b>, the time that lies {@link #READ_AHEAD_EPOCHS} of input beyond
  * the job's watermark. It scans each partition whose watermark is below that limit, however many bytes that takes, and
@@ -26,7 +25,6 @@ final class SourcePacer {
     private final List<InputPartition> partitions;
     private final InputHistogram histogram;
     private final long epochBytes;
-    private final SlowStart slowStart;
 
     /** One request, with the cursor of each position. It {@code hasBacklog} if it is known to return records. */
     record FetchPlan(List<PartitionCursor> cursors, List<LogRequest.InputPosition> positions, boolean hasBacklog) {}
@@ -35,18 +33,6 @@ final class SourcePacer {
         this.partitions = partitions;
         this.histogram = histogram;
         this.epochBytes = epochBytes;
-        slowStart = new SlowStart(epochBytes, histogram.getJobWatermark());
-    }
-
-    /** The watermark for the member's next barrier. Every record below it has been pushed. */
-    long computeBarrierWatermark(long nowNs) {
-        long watermark = Watermarks.MAX;
-        for (InputPartition partition : partitions) {
-            watermark = Math.min(watermark, partition.getReader().getWatermark());
-        }
-        long releasableBytes = histogram.sumBytesBefore(watermark, epochBytes);
-        long limitBytes = slowStart.takeBarrierLimit(histogram.getJobWatermark(), releasableBytes, nowNs);
-        return releasableBytes < limitBytes ? watermark : Math.min(watermark, histogram.findLimit(limitBytes));
     }
 
     /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */

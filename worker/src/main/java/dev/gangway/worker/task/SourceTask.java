@@ -4,41 +4,40 @@ import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
-import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a member's input partitions and pushes their records into shuffle round 0.
  *
- * <p>When the coordinator closes an epoch, the task fetches once from each shard and then sends the barrier, so the
- * barrier carries the latest watermark for one request per epoch. It fetches in between only to drain a backlog, or if
- * no epoch is closed for a while.
+ * <p>It keeps one request at each shard. Without a backlog, the log answers it when the shard's watermark is expected
+ * to reach the next barrier. So input arrives as it commits, and a barrier waits for no request and no coordinator.
  */
 final class SourceTask {
     static final int ROUND = 0;
 
-    private static final long MAX_FETCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    /** A source that the log has answered this recently is not what stalls the job. */
+    private static final long RECENT_RESPONSE_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A restart replays at most this many epochs more, and a commit record is this many times smaller. */
-    private static final int CHECKPOINT_INTERVAL_EPOCHS = 8;
+    private static final int CHECKPOINT_INTERVAL_EPOCHS = 2;
 
     private final TaskContext context;
-    private final EpochStopwatch stopwatch;
+    private final BarrierStopwatch stopwatch;
     private final Deployment deployment;
     private final LogClient log;
     private final EventRouter router;
@@ -51,9 +50,10 @@ final class SourceTask {
 
     private final SourcePacer pacer;
     private final int decodeSliceBytes;
-    private EventLoop.@Nullable Timer fetchTimer;
-    private long closedEpoch;
-    private Barrier sentBarrier;
+    private final BarrierPacer barriers;
+    private int unopenedShardCount;
+    private long deletedThroughMs = Watermarks.MIN;
+    private boolean startCommitted;
     private long backpressureStartNs;
     private long backpressureNs;
     private boolean backpressured;
@@ -61,18 +61,19 @@ final class SourceTask {
 
     private record PendingInput(ShardFetcher fetcher, FetchedInput input) {}
 
-    SourceTask(TaskContext context, EpochStopwatch stopwatch, MemberBudget budget) {
+    SourceTask(TaskContext context, BarrierStopwatch stopwatch, MemberBudget budget) {
         this.stopwatch = stopwatch;
         this.context = context;
         deployment = context.getDeployment();
         log = context.getServices().log();
         router = new EventRouter(deployment.spec(), new ShuffleRouter(context, ROUND));
         operator = new SourceOperator(deployment.spec(), router, budget.computePushedInputBytes());
-        operator.getHistogram().advanceJobWatermark(deployment.base().watermark());
+        operator.getCounts().setStartMs(deployment.bounds().startMs());
+        barriers = new BarrierPacer(
+                deployment, operator.getHistogram(), budget.computeEpochBytes(), budget.computeLeadBytes());
         pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeEpochBytes());
         decodeSliceBytes = budget.computeDecodeSliceBytes();
-        closedEpoch = deployment.base().epoch();
-        sentBarrier = new Barrier(closedEpoch, deployment.base().watermark());
+        startCommitted = deployment.base().epoch() > 0;
     }
 
     void start() {
@@ -90,45 +91,40 @@ final class SourceTask {
             fetchers.add(fetcher);
             fetcher.openPartitions(indexes);
         });
-        fetchAllShards();
+        resumeInput();
     }
 
-    void closeEpoch(long epoch) {
-        if (epoch > closedEpoch) {
-            while (closedEpoch < epoch) {
-                stopwatch.startEpoch(++closedEpoch);
-            }
-            fetchAllShards();
-            fetchers.forEach(fetcher -> fetcher.awaitedByBarrier = fetcher.fetching);
-            sendBarriers();
-        }
+    void advanceJobWatermark(long watermark) {
+        barriers.advanceJobWatermark(watermark);
+        fetchers.forEach(fetcher -> fetcher.paused = false);
     }
 
-    /** Notes the job's watermark in an epoch, and returns the checkpoints that the epoch commits. */
-    List<SourceCheckpoint> takeCheckpoints(Barrier barrier) {
-        operator.getHistogram().advanceJobWatermark(barrier.watermark());
-        reviewBacklog();
-        boolean firstEpoch = barrier.epoch() == deployment.base().epoch() + 1;
+    void markCommitted(long watermark) {
+        startCommitted = true;
+        barriers.markCommitted(watermark);
+        sendBarrier();
+    }
+
+    /** The checkpoints that an epoch at {@code watermark} commits. */
+    List<SourceCheckpoint> takeCheckpoints(long watermark, long epoch) {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
         for (InputPartition partition : partitions) {
-            if (firstEpoch || (barrier.epoch() + partition.getIndex()) % CHECKPOINT_INTERVAL_EPOCHS == 0) {
-                checkpoints.add(partition.getReader().takeCheckpoint(barrier.watermark()));
+            if (!startCommitted || (epoch + partition.getIndex()) % CHECKPOINT_INTERVAL_EPOCHS == 0) {
+                checkpoints.add(partition.getReader().takeCheckpoint(watermark));
             }
         }
         return checkpoints;
     }
 
-    /** Resumes a backlog that credits or the pacer had stopped. */
-    void resumeBacklog() {
-        fetchers.forEach(ShardFetcher::fetchBacklog);
+    /** Sends the barrier and the requests that credits or a pacer had stopped. */
+    void resumeInput() {
+        sendBarrier();
+        fetchers.forEach(ShardFetcher::sendFetch);
     }
 
     /** Decodes one slice of the fetched input. Returns false if there is none, or no shuffle credit for it. */
     boolean decodeSlice() {
         if (!pendingInputs.isEmpty() && checkBackpressure()) {
-            // As for a fetch that is not sent, the barrier does not wait for credit.
-            pendingInputs.forEach(pending -> pending.fetcher().awaitedByBarrier = false);
-            sendBarriers();
             return false;
         }
         PendingInput pending = pendingInputs.poll();
@@ -138,12 +134,25 @@ final class SourceTask {
         return pending != null;
     }
 
-    long getClosedEpoch() {
-        return closedEpoch;
+    /** Whether the source cannot pass {@code watermark}, although the log serves the partitions that have not. */
+    boolean awaitsInput(long watermark) {
+        long nowNs = context.getServices().loop().getNanoTime();
+        return getSentWatermark() <= watermark
+                && (barriers.isAtEnd()
+                        || (!backpressured
+                                && startCommitted
+                                && fetchers.stream()
+                                        .noneMatch(fetcher ->
+                                                fetcher.fetching && nowNs - fetcher.progressNs > RECENT_RESPONSE_NS)));
     }
 
-    long getSentEpoch() {
-        return sentBarrier.epoch();
+    /** See {@link dev.gangway.protocol.control.NodeMessage.EpochPrepared#inputDeletedThroughMs}. */
+    long getDeletedThroughMs() {
+        return deletedThroughMs;
+    }
+
+    long getSentWatermark() {
+        return barriers.getSentWatermark();
     }
 
     long getMaxLatenessMs() {
@@ -167,39 +176,23 @@ final class SourceTask {
         log.cancelRequests(this);
         pendingInputs.forEach(pending -> pending.input().release());
         pendingInputs.clear();
-        if (fetchTimer != null) {
-            fetchTimer.cancel();
+    }
+
+    private void sendBarrier() {
+        long previousWatermark = getSentWatermark();
+        if (unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
+            router.flushCounts();
+            stopwatch.startBarrier(previousWatermark, getSentWatermark());
+            context.getShuffle().sendBarrier(ROUND, getSentWatermark());
         }
     }
 
-    private void fetchAllShards() {
-        if (fetchTimer != null) {
-            fetchTimer.cancel();
+    private static long findWatermark(Collection<InputPartition> partitions) {
+        long watermark = Watermarks.MAX;
+        for (InputPartition partition : partitions) {
+            watermark = Math.min(watermark, partition.getReader().getWatermark());
         }
-        fetchTimer = context.getServices().loop().scheduleTask(MAX_FETCH_INTERVAL_NS, this::fetchAllShards);
-        fetchers.forEach(fetcher -> fetcher.sendFetch(false));
-    }
-
-    private void sendBarriers() {
-        if (sentBarrier.epoch() == closedEpoch || fetchers.stream().anyMatch(fetcher -> fetcher.awaitedByBarrier)) {
-            return;
-        }
-        router.flushCounts();
-        long nowNs = context.getServices().loop().getNanoTime();
-        while (sentBarrier.epoch() < closedEpoch) {
-            sentBarrier = new Barrier(
-                    sentBarrier.epoch() + 1, Math.max(sentBarrier.watermark(), pacer.computeBarrierWatermark(nowNs)));
-            stopwatch.finishStep(sentBarrier.epoch(), EpochStep.FETCH);
-            context.getShuffle().sendBarrier(ROUND, sentBarrier.epoch(), sentBarrier.watermark());
-        }
-    }
-
-    /** What a shard may read depends on the job's watermark and on the scans of the other shards. */
-    private void reviewBacklog() {
-        for (ShardFetcher fetcher : fetchers) {
-            fetcher.mayHaveBacklog =
-                    fetcher.partitionsByIndex.values().stream().anyMatch(partition -> partition.getLag() > 0);
-        }
+        return watermark;
     }
 
     private boolean checkBackpressure() {
@@ -217,10 +210,13 @@ final class SourceTask {
         final int shardId;
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
         boolean fetching;
-        boolean awaitedByBarrier;
+        /** From when the pacer has found nothing to read until the next response or job watermark. */
+        boolean paused;
 
-        /** False from when the pacer has found nothing to drain until the next response or job watermark. */
-        boolean mayHaveBacklog;
+        long progressNs;
+        long requestWatermark = Watermarks.MIN;
+        /** Doubles while the watermark stands still, so that a hold does not cost a request for each millisecond. */
+        long minWaitMs = 1;
 
         ShardFetcher(int shardId) {
             this.shardId = shardId;
@@ -241,7 +237,8 @@ final class SourceTask {
                 return;
             }
             int[] indexArray = indexes.stream().mapToInt(Integer::intValue).toArray();
-            long startFromMs = deployment.spec().source().startFromMs();
+            long startFromMs = deployment.bounds().readFromMs();
+            unopenedShardCount++;
             submitRequest(
                     requestId -> new LogRequest.ResolveOffsets(
                             requestId,
@@ -256,33 +253,45 @@ final class SourceTask {
                             addPartition(
                                     operator.startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
                         }
+                        if (offsets.deletedThroughMs() >= startFromMs) {
+                            deletedThroughMs = Math.max(deletedThroughMs, offsets.deletedThroughMs());
+                        }
+                        unopenedShardCount--;
                         finishRequest();
                     });
         }
 
-        void fetchBacklog() {
-            if (mayHaveBacklog) {
-                sendFetch(true);
-            }
-        }
-
-        void sendFetch(boolean onlyBacklog) {
-            if (fetching || checkBackpressure()) {
+        void sendFetch() {
+            if (fetching || paused || closed || barriers.isAtEnd() || checkBackpressure()) {
                 return;
             }
             SourcePacer.FetchPlan plan = pacer.planFetch(partitionsByIndex.values());
-            mayHaveBacklog = false;
-            if (onlyBacklog ? plan.hasBacklog() : !plan.positions().isEmpty()) {
+            paused = plan.positions().isEmpty();
+            if (!paused) {
+                long minClockMs = plan.hasBacklog() ? Watermarks.MIN : chooseMinClockMs(plan);
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
                                 requestId,
                                 shardId,
                                 deployment.inputTopicId(),
                                 deployment.topologyVersion(),
+                                minClockMs,
                                 plan.positions()),
                         (response, payload) ->
                                 readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
             }
+        }
+
+        /** Assumes that the watermark keeps its distance to the log's clock. */
+        private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
+            long watermark = findWatermark(partitionsByIndex.values());
+            minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, deployment.barrierIntervalMs());
+            requestWatermark = watermark;
+            long clockMs = Watermarks.MAX;
+            for (LogRequest.InputPosition position : plan.positions()) {
+                clockMs = Math.min(clockMs, position.clockMs());
+            }
+            return clockMs + Math.max(minWaitMs, barriers.computeRemainingMs(watermark));
         }
 
         private void addPartition(PartitionReader reader) {
@@ -301,7 +310,9 @@ final class SourceTask {
 
         /** Returns true if more of {@code input} remains, and otherwise releases it. A record may end the attempt. */
         boolean decodeSlice(FetchedInput input) {
+            progressNs = context.getServices().loop().getNanoTime();
             if (!input.decodeSlice(decodeSliceBytes) && !closed) {
+                sendBarrier();
                 return true;
             }
             input.release();
@@ -315,6 +326,7 @@ final class SourceTask {
 
         private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
             fetching = true;
+            progressNs = context.getServices().loop().getNanoTime();
             log.submitRequest(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
                 if (response instanceof LogResponse.Failure failure) {
                     context.failPermanently("the log no longer has input of topic="
@@ -328,10 +340,9 @@ final class SourceTask {
         private void finishRequest() {
             if (!closed) {
                 fetching = false;
-                awaitedByBarrier = false;
-                sendBarriers();
-                reviewBacklog();
-                resumeBacklog();
+                // What a shard may read depends on the scans of the other shards.
+                fetchers.forEach(fetcher -> fetcher.paused = false);
+                resumeInput();
             }
         }
     }

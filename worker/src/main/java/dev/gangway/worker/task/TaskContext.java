@@ -3,7 +3,7 @@ package dev.gangway.worker.task;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
-import dev.gangway.worker.log.EpochAppender;
+import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.state.KeyGroupId;
 
 /** What the tasks of one member need from it. */
@@ -19,12 +19,12 @@ interface TaskContext {
 
     Shuffle getShuffle();
 
-    EpochAppender getAppender();
+    OutputAppender getAppender();
 
     /** Reports progress, and has the tasks polled soon. */
     void schedulePoll();
 
-    /** Has the tasks polled soon. New input is no progress of an epoch. */
+    /** Has the tasks polled soon. New input is no progress of a barrier. */
     void scheduleDecoding();
 
     /** Tells the coordinator that the retained ids are restored. */

@@ -6,78 +6,91 @@ import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
 import dev.gangway.worker.state.WindowReplica;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a member's key groups of all window stages.
  *
- * <p>In an epoch each key group appends its input and gets a bounded amount of work for its rows, which is enough
- * unless it is overloaded or restoring. Such a key group continues between epochs, and its rows join whichever epoch is
- * open.
+ * <p>At a barrier each key group appends its input and gets a bounded amount of work for its rows, which is enough
+ * unless it is overloaded or restoring. Such a key group continues between barriers.
  */
 final class WindowTask {
-    private static final int EPOCH_WORK = 1 << 16;
+    private static final int BARRIER_WORK = 1 << 16;
     private static final int BACKGROUND_WORK = 1 << 13;
 
     private final TaskContext context;
     private final List<WindowFeed> feeds = new ArrayList<>();
     private final WindowFeed[][] feedsByStageId = new WindowFeed[JobSpec.MAX_STAGE_ID + 1][];
-    private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+    private final BarrierPass pass;
     private final WorkThrottle throttle;
-    private final Set<KeyGroupId> laggingIds = new HashSet<>();
-    private long openEpoch;
-    private int nextPosition;
+
     private int backgroundPosition;
 
     WindowTask(TaskContext context, ChangelogFetcher changelog, List<KeyGroupReplica> ownedReplicas) {
         this.context = context;
         JobSpec spec = context.getDeployment().spec();
-        openEpoch = context.getDeployment().base().epoch() + 1;
+
         throttle = new WorkThrottle(context.getServices());
         spec.windows().forEach(window -> feedsByStageId[window.stageId()] = new WindowFeed[spec.maxParallelism()]);
         for (KeyGroupReplica replica : ownedReplicas) {
             if (replica instanceof WindowReplica windowReplica) {
-                WindowFeed feed = new WindowFeed(context, changelog, windowReplica, () -> openEpoch);
+                WindowFeed feed = new WindowFeed(context, changelog, windowReplica);
                 feeds.add(feed);
                 feedsByStageId[replica.getId().stageId()][replica.getId().keyGroup()] = feed;
             }
         }
+        pass = new BarrierPass(feeds.size(), context.getDeployment().base().watermark());
     }
 
     void acceptRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         feedsByStageId[stageId][keyGroup].acceptRecord(record, offset, length);
     }
 
-    void addBarrier(Barrier barrier) {
-        barriers.add(barrier);
+    void addBarrier(long watermark) {
+        pass.addBarrier(watermark);
     }
 
     boolean isReady() {
-        return !barriers.isEmpty() && context.getAppender().isWritable();
+        return pass.hasWork() && context.getAppender().isWritable();
     }
 
-    /**
-     * Does one slice of work; requires {@link #isReady}. Returns the barrier of the epoch that it has finished, if any.
-     */
-    @Nullable
-    Barrier runSlice() {
-        if (nextPosition < feeds.size()) {
-            WindowFeed feed = feeds.get(nextPosition++);
-            feed.appendInput(barriers.element().watermark());
-            boolean lagging = !laggingIds.isEmpty()
-                    && laggingIds.contains(feed.getReplica().getId());
-            emitRows(feed, lagging ? BACKGROUND_WORK : EPOCH_WORK);
-            return null;
+    /** Does one slice of work; requires {@link #isReady}. Returns whether {@link #getWatermark} has advanced. */
+    boolean runSlice() {
+        int index = pass.takeNextIndex();
+        if (index == BarrierPass.FINISHED) {
+            return true;
         }
-        nextPosition = 0;
-        openEpoch++;
-        return barriers.remove();
+        WindowFeed feed = feeds.get(index);
+        boolean lagging = feed.getReplica().getState().getEmittedThrough() < getWatermark();
+        feed.appendInput(pass.getTargetWatermark());
+        emitRows(feed, lagging ? BACKGROUND_WORK : BARRIER_WORK);
+        return false;
+    }
+
+    long getWatermark() {
+        return pass.getWatermark();
+    }
+
+    /** The log has synced the changelog entries below the returned time. Count rows may lag. */
+    long findDurableTime() {
+        long time = getWatermark();
+        for (WindowFeed feed : feeds) {
+            time = Math.min(time, feed.getDurableInputTime());
+        }
+        return time;
+    }
+
+    /** The log has synced the count rows below the returned time, apart from those of lagging key groups. */
+    long findVisibleTime() {
+        long time = getWatermark();
+        for (WindowFeed feed : feeds) {
+            if (feed.getReplica().getState().getEmittedThrough() >= getWatermark()) {
+                time = Math.min(time, feed.getDurableRowTime());
+            }
+        }
+        return time;
     }
 
     /** Lets one lagging key group work, in turn. Returns false if none could.  */
@@ -91,25 +104,23 @@ final class WindowTask {
         return false;
     }
 
-    /** Returns the key groups that are behind the epoch that has just finished. */
-    List<EmitPosition> takeEmitPositions(long watermark) {
+    /** Returns the key groups whose durable rows are behind {@code watermark}. */
+    List<EmitPosition> listEmitPositions(long watermark) {
         List<EmitPosition> positions = new ArrayList<>();
-        laggingIds.clear();
         for (WindowFeed feed : feeds) {
-            long emittedThrough = feed.getReplica().getState().getEmittedThrough();
-            if (emittedThrough < watermark) {
+            if (feed.getDurableRowTime() < watermark) {
                 KeyGroupId id = feed.getReplica().getId();
-                laggingIds.add(id);
-                positions.add(new EmitPosition(id.stageId(), id.keyGroup(), emittedThrough));
+                positions.add(new EmitPosition(id.stageId(), id.keyGroup(), feed.getDurableRowTime()));
             }
         }
         return positions;
     }
 
-    void markCommitted(Barrier barrier, List<EmitPosition> emitPositions) {
+    void markCommitted(long watermark, List<EmitPosition> emitPositions) {
         Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions);
         for (WindowFeed feed : feeds) {
-            feed.markCommitted(barrier, positions.getOrDefault(feed.getReplica().getId(), barrier.watermark()));
+            feed.markCommitted(
+                    watermark, positions.getOrDefault(feed.getReplica().getId(), watermark));
         }
     }
 

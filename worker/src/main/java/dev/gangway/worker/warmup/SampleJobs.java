@@ -91,6 +91,7 @@ final class SampleJobs {
                 INPUT_TOPIC.id(),
                 OUTPUT_TOPIC.id(),
                 assignOwners(PARTITION_COUNT),
+                assignOwners(KEY_GROUP_COUNT),
                 stageIds.stream()
                         .map(stageId -> new Deployment.Stage(
                                 stageId,
@@ -101,6 +102,9 @@ final class SampleJobs {
                                 new int[0]))
                         .toList(),
                 1,
+                1,
+                Watermarks.STEP_MS,
+                Deployment.Bounds.UNBOUNDED,
                 new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
     }
 

@@ -118,7 +118,7 @@ public final class SampleWarmUp {
         Network network = new InMemoryNetwork(loop, allocator);
         Environment environment = new Environment(loop, network);
         SampleInput input = new SampleInput(job, loop.getRandom(), loop.getCurrentTimeMs());
-        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(connection, allocator, input));
+        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input));
         long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);
         return deployment.members().stream()
                 .map(member -> {

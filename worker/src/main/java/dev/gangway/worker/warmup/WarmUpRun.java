@@ -1,8 +1,10 @@
 package dev.gangway.worker.warmup;
 
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.state.KeyGroupReplica;
 import dev.gangway.worker.state.ReplicaStore;
@@ -28,12 +30,13 @@ public final class WarmUpRun {
 
     private final EventLoop loop;
     private final List<Member> members = new ArrayList<>();
-    private final long baseEpoch;
+    private final long attempt;
     private final List<Runnable> completionListeners = new ArrayList<>();
     private final EventLoop.Timer timeoutTimer;
-    private long closedEpoch;
+    private long epoch;
+    private long watermark;
+    private long durableWatermark;
     private int pendingReportCount;
-    private boolean hasLaggingKeyGroup;
     private boolean finished;
 
     private record Member(GroupMember tasks, ReplicaStore state, long maxMemoryBytes) {
@@ -45,8 +48,9 @@ public final class WarmUpRun {
     /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. */
     WarmUpRun(List<LoopServices> memberServices, Deployment deployment, long timeoutNs) {
         loop = memberServices.get(0).loop();
-        baseEpoch = deployment.base().epoch();
-        closedEpoch = baseEpoch;
+        attempt = deployment.attempt();
+        watermark = deployment.base().watermark();
+        durableWatermark = watermark;
         for (LoopServices services : memberServices) {
             ReplicaStore state = new ReplicaStore(services.memory());
             List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, members.size(), Set.of());
@@ -56,7 +60,7 @@ public final class WarmUpRun {
         }
         timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
         members.forEach(member -> member.tasks().start());
-        closeNextEpoch();
+        prepareNextEpoch();
     }
 
     /**
@@ -71,10 +75,10 @@ public final class WarmUpRun {
         completionListeners.add(listener);
     }
 
-    /** The records that were valid and on time. */
+    /** The records that the sources have pushed. */
     public long countRecords() {
         return members.stream()
-                .mapToLong(member -> member.tasks().readMetrics(0).onTimeCount())
+                .mapToLong(member -> member.tasks().readMetrics(0).recordCount())
                 .sum();
     }
 
@@ -92,7 +96,7 @@ public final class WarmUpRun {
 
     private void handleReport(NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.EpochPrepared prepared) {
-            hasLaggingKeyGroup |= !prepared.emitPositions().isEmpty();
+            durableWatermark = Math.min(durableWatermark, prepared.durableWatermark());
             if (--pendingReportCount == 0) {
                 loop.scheduleTask(EPOCH_INTERVAL_NS, this::continueRun);
             }
@@ -103,22 +107,24 @@ public final class WarmUpRun {
 
     private void continueRun() {
         if (!finished
-                && closedEpoch - baseEpoch < MAX_EPOCH_COUNT
+                && epoch < MAX_EPOCH_COUNT
                 && countRecords() < MAX_RECORD_COUNT
                 && members.stream().allMatch(Member::hasMemoryLeft)) {
-            closeNextEpoch();
+            prepareNextEpoch();
         } else {
             finishRun();
         }
     }
 
-    private void closeNextEpoch() {
-        // After a commit, a lagging key group would read its input back from a changelog that this run lacks.
-        long committedEpoch = hasLaggingKeyGroup ? baseEpoch : closedEpoch;
-        hasLaggingKeyGroup = false;
+    /** Each request commits the previous one. */
+    private void prepareNextEpoch() {
+        CoordinatorMessage.PrepareEpoch request =
+                new CoordinatorMessage.PrepareEpoch(attempt, epoch + 1, durableWatermark, epoch, watermark);
+        epoch++;
+        watermark = durableWatermark;
+        durableWatermark = Watermarks.MAX;
         pendingReportCount = members.size();
-        closedEpoch++;
-        members.forEach(member -> member.tasks().closeEpoch(closedEpoch, committedEpoch));
+        members.forEach(member -> member.tasks().prepareEpoch(request));
     }
 
     private static Deployment buildPrivateDeployment(Deployment running, Deployment.Member self) {
@@ -142,6 +148,7 @@ public final class WarmUpRun {
                 running.inputTopicId(),
                 Deployment.NO_TOPIC,
                 partitionOwners,
+                new int[KEY_GROUP_COUNT],
                 running.stages().stream()
                         .map(stage -> new Deployment.Stage(
                                 stage.stageId(),
@@ -152,6 +159,9 @@ public final class WarmUpRun {
                                 new int[0]))
                         .toList(),
                 running.topologyVersion(),
+                running.fence(),
+                running.barrierIntervalMs(),
+                Deployment.Bounds.UNBOUNDED,
                 new Deployment.CommittedEpoch(
                         base.attempt(), base.epoch(), base.watermark(), base.checkpoints(), List.of()));
     }

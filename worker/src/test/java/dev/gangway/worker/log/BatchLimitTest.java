@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -18,9 +19,9 @@ class BatchLimitTest {
         LogClient log = new LogClient(new Simulator(1).addHost("worker").start().createEnvironment());
         TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.DISK_SHARE);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-        EpochAppender appender = new EpochAppender(log, 1, 0, 1 << 20, () -> {}, reason -> {});
-        BatchSink changelog = appender.createSink(topic.id(), () -> 1);
-        byte[] batch = new byte[EpochAppender.MAX_BATCH_BYTES + 1];
+        OutputAppender appender = new OutputAppender(log, 1, 1 << 20, () -> {}, reason -> {});
+        BatchSink changelog = appender.createWriter(topic.id(), 3, ChangelogBatches::cutRange, 0, 0);
+        byte[] batch = new byte[PartitionWriter.MAX_BATCH_BYTES + 1];
 
         assertThatThrownBy(() -> changelog.writeBatch(3, batch, 0, batch.length))
                 .isInstanceOf(StateLimitException.class)

@@ -24,13 +24,26 @@ class ChangelogFetcherTest {
         log.updateTopology(new LogTopology("cluster", 2, List.of(), List.of(), List.of()));
         var stage = new Deployment.Stage(1, 3, 4, Watermarks.MIN, new int[1], new int[0]);
         var base = new Deployment.CommittedEpoch(1, 10, 2_000, List.of(), List.of());
-        var deployment =
-                new Deployment(1, 1, KeyGroupReplicaTest.JOB, List.of(), 1, 2, new int[1], List.of(stage), 1, base);
+        var deployment = new Deployment(
+                1,
+                1,
+                KeyGroupReplicaTest.JOB,
+                List.of(),
+                1,
+                2,
+                new int[1],
+                new int[1],
+                List.of(stage),
+                1,
+                1,
+                10,
+                Deployment.Bounds.UNBOUNDED,
+                base);
         KeyGroupReplica replica = new WindowReplica(
                 new KeyGroupId(1, 0), deployment.spec(), Watermarks.MIN, MemoryAccount.createUnlimited());
         List<ChangelogFetcher.Result> results = new ArrayList<>();
 
-        new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 10, 2_000, results::add);
+        new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 2_000, results::add);
         simulator.runFor(Duration.ofSeconds(1));
 
         assertThat(results).isEmpty();

@@ -42,7 +42,7 @@ class KeyGroupReplicaTest {
     void copyCountsItsEntriesOnlyIfItIsTooLargeToStoreThem(long maxStoredBytes, long minBytes, long maxBytes) {
         MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
         WindowReplica replica = new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, memory);
-        replica.startAt(0, 1);
+        replica.startAt(0);
         ChangelogWriter writer = new ChangelogWriter();
         writer.start(
                 (partition, batch, offset, length) -> replica.followBatches(
@@ -64,10 +64,10 @@ class KeyGroupReplicaTest {
     void preloadCannotContinueFromAnEarlierEmitPosition() {
         WindowReplica replica =
                 new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, MemoryAccount.createUnlimited());
-        replica.startAt(2_000, 1);
+        replica.startAt(2_000);
         var base = new Deployment.CommittedEpoch(1, 10, 2_000, List.of(), List.of());
 
-        assertThat(replica.undoTo(base, 1_700, 2)).isFalse();
-        assertThat(replica.undoTo(base, 2_000, 2)).isTrue();
+        assertThat(replica.undoTo(base, 1_700)).isFalse();
+        assertThat(replica.undoTo(base, 2_000)).isTrue();
     }
 }

@@ -58,7 +58,7 @@ final class PipelinedShuffleTest {
         upstream.start();
         simulator.runFor(Duration.ofSeconds(1));
 
-        assertThat(upstream.readMetrics(0).onTimeCount()).isEqualTo(1);
+        assertThat(upstream.readMetrics(0).recordCount()).isEqualTo(1);
         assertThat(downstreamState.getMemoryBytes()).isGreaterThan(emptyBytes);
         assertThat(upstream.isRunning()).isTrue();
         assertThat(reports).noneMatch(NodeMessage.EpochPrepared.class::isInstance);
@@ -116,7 +116,20 @@ final class PipelinedShuffleTest {
                 new int[0]);
         Deployment.CommittedEpoch base = new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of());
         return new Deployment(
-                1, 1, spec, MEMBERS, TOPIC_ID, Deployment.NO_TOPIC, new int[] {0}, List.of(stage), 1, base);
+                1,
+                1,
+                spec,
+                MEMBERS,
+                TOPIC_ID,
+                Deployment.NO_TOPIC,
+                new int[] {0},
+                new int[] {1},
+                List.of(stage),
+                1,
+                1,
+                10,
+                Deployment.Bounds.UNBOUNDED,
+                base);
     }
 
     private void startLog() {
@@ -140,7 +153,8 @@ final class PipelinedShuffleTest {
         ByteBufAllocator allocator = UnpooledByteBufAllocator.DEFAULT;
         if (!(request instanceof LogRequest.FetchInput fetch)) {
             return LogResponse.CODEC.encodeMessage(
-                    allocator, new LogResponse.Offsets(request.requestId(), new long[] {0}, new long[] {1}));
+                    allocator,
+                    new LogResponse.Offsets(request.requestId(), new long[] {0}, new long[] {1}, Long.MIN_VALUE));
         }
         long timeMs = Simulator.START_TIME_MS;
         ByteBuf batches = Unpooled.buffer();

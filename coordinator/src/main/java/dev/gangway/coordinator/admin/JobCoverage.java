@@ -1,0 +1,61 @@
+package dev.gangway.coordinator.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Says which rows of a job are incomplete, missing or still being computed. */
+final class JobCoverage {
+    private JobCoverage() {}
+
+    static List<JobStatus.Coverage> describeCoverage(Job job, @Nullable Job fill) {
+        List<JobStatus.Coverage> limits = new ArrayList<>();
+        long watermark = job.committed().watermark();
+        long deletedThroughMs = job.progress().inputDeletedThroughMs();
+        if (deletedThroughMs != Watermarks.MIN) {
+            long untilMs = deletedThroughMs + job.spec().computeReadBackMs();
+            limits.add(new JobStatus.Coverage(
+                    null,
+                    untilMs,
+                    "rows until " + formatTime(untilMs)
+                            + " may be incomplete, because retention had deleted the input up to "
+                            + formatTime(deletedThroughMs)));
+        }
+        for (JobSpec.Window window : job.spec().windows()) {
+            JobDefinition.Stage stage = requireNonNull(job.definition().findStage(window.stageId()));
+            long firstRowMs = window.findRowTime(
+                            stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH ? watermark : stage.historyStart())
+                    + 1;
+            String topic = window.outputTopic();
+            if (firstRowMs > Math.max(watermark, job.definition().startMs()) + 1) {
+                limits.add(new JobStatus.Coverage(
+                        topic,
+                        firstRowMs,
+                        topic + " gets its first row at window_end " + formatTime(firstRowMs)
+                                + ", because the input of earlier windows is not available"));
+            } else if (stage.filling()) {
+                long filledMs = fill == null ? Watermarks.MIN : fill.findEmittedWatermark();
+                limits.add(new JobStatus.Coverage(
+                        topic,
+                        watermark,
+                        topic + " is being computed from retained input, for rows from " + formatTime(firstRowMs)
+                                + " on; that has reached " + formatTime(filledMs)));
+            }
+        }
+        return limits;
+    }
+
+    private static String formatTime(long timeMs) {
+        return Watermarks.toReported(timeMs) == Watermarks.MIN
+                ? "the start of the input"
+                : Instant.ofEpochMilli(timeMs).toString();
+    }
+}

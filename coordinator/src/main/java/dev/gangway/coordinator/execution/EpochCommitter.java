@@ -1,0 +1,131 @@
+package dev.gangway.coordinator.execution;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Session;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Commits the epochs of one attempt, behind the data path. Each request names the lowest durable watermark of the
+ * previous answers. The members answer at once with their checkpoints at that watermark, and with their new durable one.
+ * A new leader needs nothing from its predecessor: its first request names the committed watermark.
+ */
+final class EpochCommitter {
+    private static final long INTERVAL_MS = 50;
+    /** While a command or a restart waits for the next commit. */
+    private static final long URGENT_INTERVAL_MS = 10;
+    /** An attempt that has waited this long for its input's watermark is running, although it has not advanced. */
+    private static final long INPUT_WAIT_MS = 300;
+    /** Bounds the commands that wait for the metadata log. */
+    private static final int MAX_PENDING_COMMITS = 4;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final AttemptDriver driver;
+    private EpochCollector collector;
+    private long requestMs;
+    private long lastProgressMs;
+    private long notAwaitingInputMs;
+    private int pendingCommitCount;
+
+    EpochCommitter(LeaderClock clock, MetadataStore store, AttemptDriver driver, Job job) {
+        this.clock = clock;
+        this.store = store;
+        this.driver = driver;
+        collector = new EpochCollector(
+                job.committed().epoch() + 1,
+                job.committed().watermark(),
+                driver.getGroup().members().size());
+    }
+
+    void start() {
+        requestMs = clock.getTimeMs();
+        lastProgressMs = requestMs;
+        notAwaitingInputMs = requestMs;
+    }
+
+    CoordinatorMessage.PrepareEpoch buildRequest() {
+        Deployment.CommittedEpoch committed =
+                store.getCommitted().getJob(driver.getJobId()).committed();
+        return new CoordinatorMessage.PrepareEpoch(
+                driver.getAttempt(),
+                collector.getEpoch(),
+                collector.getWatermark(),
+                committed.epoch(),
+                committed.watermark());
+    }
+
+    /** When the members last advanced their durable watermark, or had no input to do so. */
+    long getLastProgressMs() {
+        return lastProgressMs;
+    }
+
+    void handleReport(NodeMessage.EpochPrepared report) {
+        Job job = store.getProposed().findJob(driver.getJobId());
+        if (!collector.addReport(report) || job == null || job.attempt().number() != driver.getAttempt()) {
+            return;
+        }
+        long nowMs = clock.getTimeMs();
+        long durableWatermark = collector.findDurableWatermark();
+        boolean awaitsInput = collector.awaitsInput();
+        notAwaitingInputMs = awaitsInput ? notAwaitingInputMs : nowMs;
+        if (awaitsInput || durableWatermark > collector.getWatermark()) {
+            driver.getMetrics().recordProgressGap(nowMs - lastProgressMs);
+            lastProgressMs = nowMs;
+        }
+        driver.getMetrics().recordReports(collector.getReports());
+        Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
+        if (commit != null && pendingCommitCount < MAX_PENDING_COMMITS && isWorthCommitting(job, commit)) {
+            proposeCommit(job, commit);
+        }
+        boolean urgent = job.state() == JobState.RECOVERING
+                || store.getProposed().findFence(job).pendingSwitch() != null;
+        clock.scheduleMs(
+                Math.max(0, requestMs + (urgent ? URGENT_INTERVAL_MS : INTERVAL_MS) - nowMs),
+                () -> requestEpoch(durableWatermark));
+    }
+
+    /** A job's first commit records where it starts to read, before any row depends on that. */
+    private boolean isWorthCommitting(Job job, Change.CommitEpoch commit) {
+        return job.committed().epoch() == 0
+                || commit.watermark() > job.committed().watermark()
+                || !Set.copyOf(commit.emitPositions())
+                        .equals(Set.copyOf(job.committed().emitPositions()))
+                || (job.state() == JobState.RECOVERING && clock.getTimeMs() - notAwaitingInputMs >= INPUT_WAIT_MS);
+    }
+
+    private void proposeCommit(Job job, Change.CommitEpoch commit) {
+        long visibleWatermark = commit.emitPositions().stream()
+                .mapToLong(EmitPosition::emittedThrough)
+                .reduce(commit.watermark(), Math::min);
+        Job fill = store.getProposed().findFill(job.id());
+        for (JobDefinition.Stage stage : job.definition().listFillingStages()) {
+            long startMs = job.definition().findWindow(stage.stageId()).findRowTime(stage.historyStart());
+            visibleWatermark =
+                    Math.min(visibleWatermark, fill == null ? startMs : Math.max(startMs, fill.findEmittedWatermark()));
+        }
+        pendingCommitCount++;
+        store.proposeChanges(
+                List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);
+    }
+
+    private void requestEpoch(long watermark) {
+        if (!driver.isStopped()) {
+            requestMs = clock.getTimeMs();
+            collector = new EpochCollector(
+                    collector.getEpoch() + 1,
+                    watermark,
+                    driver.getGroup().members().size());
+            Session.broadcastMessage(driver.listSessions(), buildRequest());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.gangway.coordinator.scheduling;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds the changes of fills. A <b>fill</b> computes the stages that an update has added from retained input, so the
+ * job's other stages do not wait. It is a hidden job with its own source and deduplication on its parent's members. It
+ * writes the added stages' changelogs and rows until it has caught up, and the parent continues them after a switch.
+ */
+public final class Fills {
+    private Fills() {}
+
+    static void createFill(Transaction transaction, Job parent, long timeMs) {
+        JobDefinition definition = parent.definition();
+        long fillId = transaction.getMetadata().getNextJobId();
+        List<JobDefinition.Stage> stages = new ArrayList<>();
+        JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
+        if (deduplicate != null) {
+            deduplicate = new JobSpec.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null);
+            int changelogId = TopicOperations.addTopic(
+                    transaction,
+                    definition.spec().name() + ":" + fillId + ":changelog-0",
+                    TopicKind.CHANGELOG,
+                    definition.spec().maxParallelism(),
+                    definition.changelogShardIds(),
+                    parent.id(),
+                    null);
+            stages.add(new JobDefinition.Stage(
+                    JobSpec.DEDUPLICATE_STAGE_ID,
+                    Deployment.NO_TOPIC,
+                    changelogId,
+                    Watermarks.MIN,
+                    deduplicate.retentionMs(),
+                    false));
+        }
+        List<JobSpec.Window> windows = new ArrayList<>();
+        long startMs = Watermarks.MAX;
+        for (JobDefinition.Stage stage : definition.listFillingStages()) {
+            JobSpec.Window window = definition.findWindow(stage.stageId());
+            stages.add(stage);
+            windows.add(window);
+            startMs = Math.min(startMs, window.findRowTime(stage.historyStart()));
+        }
+        JobDefinition fill = new JobDefinition(
+                definition
+                        .spec()
+                        .replaceStages(definition.spec().name() + " (fill)", deduplicate, List.copyOf(windows)),
+                definition.inputTopicId(),
+                definition.inputPartitionCount(),
+                Deployment.NO_TOPIC,
+                List.copyOf(stages),
+                definition.lastStageId(),
+                definition.outputShardIds(),
+                definition.changelogShardIds(),
+                startMs,
+                parent.id(),
+                List.of());
+        transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
+    }
+
+    /** Does nothing if the job has no fill. */
+    public static void deleteFill(Transaction transaction, long parentId) {
+        Job fill = transaction.getMetadata().findFill(parentId);
+        if (fill != null) {
+            transaction.addChange(new Change.DeleteJob(fill.id()));
+            JobDefinition.Stage ids = fill.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+            if (ids != null) {
+                transaction.addChange(new Change.DeleteTopic(ids.changelogTopicId()));
+            }
+        }
+    }
+
+    /** Whether the fill's first commit has shown how much input is retained, and its stages have started. */
+    public static boolean hasStarted(Job fill) {
+        return fill.definition().listFillingStages().isEmpty();
+    }
+
+    static boolean hasReached(Job fill, long watermark) {
+        return hasStarted(fill) && fill.findEmittedWatermark() >= watermark;
+    }
+
+    /** Starts the stages with the first windows that the retained input covers completely. */
+    static void startStages(Transaction transaction, Job parent, Job fill, long timeMs) {
+        long deletedThroughMs = fill.progress().inputDeletedThroughMs();
+        long completeFromMs = deletedThroughMs == Watermarks.MIN
+                ? Watermarks.MIN
+                : deletedThroughMs
+                        + 1
+                        + fill.spec().computeIdReadBackMs()
+                        + fill.definition().findWatermarkHistoryMs();
+        if (completeFromMs > parent.committed().watermark()) {
+            abandonFill(transaction, parent, timeMs);
+            return;
+        }
+        for (Job job : List.of(parent, fill)) {
+            JobDefinition definition = job.definition()
+                    .replaceStages(stage -> stage.filling()
+                            ? stage.replaceHistory(
+                                    Math.max(stage.historyStart(), completeFromMs), job.id() == parent.id())
+                            : stage);
+            transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
+        }
+        restartFill(transaction, parent, fill);
+    }
+
+    /** The stages start empty instead, and emit only the windows that they see completely. */
+    static void abandonFill(Transaction transaction, Job parent, long timeMs) {
+        deleteFill(transaction, parent.id());
+        JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
+        JobDefinition definition = parent.definition()
+                .replaceStages(stage ->
+                        stage.filling() ? stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false) : stage);
+        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
+    }
+
+    /** The fill's tasks go where the parent has the same key groups. It keeps no standby copies. */
+    static void restartFill(Transaction transaction, Job parent, Job fill) {
+        TaskGroup group = parent.findActiveGroup();
+        if (group == null) {
+            transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.SUSPENDED, "", null, null));
+            return;
+        }
+        List<TaskGroup.Stage> stages = group.stages().stream()
+                .filter(stage -> stage.stageId() == TaskGroup.SOURCE_STAGE_ID
+                        || fill.definition().findStage(stage.stageId()) != null)
+                .map(stage -> new TaskGroup.Stage(stage.stageId(), stage.taskCounts(), stage.owners(), List.of()))
+                .toList();
+        transaction.addChange(new Change.BeginAttempt(
+                fill.id(), JobState.RECOVERING, "", new TaskGroup(group.parallelism(), group.members(), stages), null));
+    }
+}

@@ -1,0 +1,206 @@
+package dev.gangway.coordinator.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.execution.AttemptFailure;
+import dev.gangway.coordinator.execution.Execution;
+import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Fence;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the next step of each job's fence, {@linkplain JobSwitches switch} and {@linkplain Fills fill}. */
+public final class SwitchSupervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(SwitchSupervisor.class);
+    private static final long CHECK_INTERVAL_MS = 100;
+    /** A switch waits this long for a stop's last rows, for lagging key groups and for a fill. */
+    private static final long TIMEOUT_MS = 3_000;
+    /** The parent stops for a fill that is this close to its watermark. */
+    private static final long MAX_FILL_LAG_MS = 1_000;
+    /** A fill that has lost a worker waits for its parent's restart, which usually follows within this time. */
+    private static final long FILL_RESTART_DELAY_MS = 1_000;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final JobExecutor executor;
+    private final Scheduler scheduler;
+    private final ShardHealth health;
+    private final Membership membership;
+
+    public SwitchSupervisor(
+            LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor, Scheduler scheduler) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.executor = executor;
+        this.scheduler = scheduler;
+        health = new ShardHealth(membership);
+        clock.schedulePeriodicTask(
+                CHECK_INTERVAL_MS, () -> store.getProposed().getJobs().forEach(job -> superviseJob(job.id())));
+    }
+
+    /** Called after a commit or a log node's heartbeat, which a switch may be waiting for. */
+    public void advanceSwitches() {
+        for (Job job : store.getProposed().getJobs()) {
+            if (job.fence().endWatermark() == null || job.fence().pendingSwitch() != null) {
+                superviseJob(job.id());
+            }
+        }
+    }
+
+    private void superviseJob(long jobId) {
+        proposeStep(jobId, this::superviseFence);
+        proposeStep(jobId, this::superviseSwitch);
+        proposeStep(jobId, this::superviseFill);
+    }
+
+    private void proposeStep(long jobId, Function<Job, @Nullable Consumer<Transaction>> decision) {
+        Job job = store.getProposed().findJob(jobId);
+        Consumer<Transaction> step = job == null ? null : decision.apply(job);
+        if (step != null) {
+            Transaction transaction = store.beginTransaction();
+            step.accept(transaction);
+            store.proposeChanges(transaction.getChanges());
+        }
+    }
+
+    /** A job of an earlier release has no fence, and one that was restored from a backup may have an outdated one. */
+    private @Nullable Consumer<Transaction> superviseFence(Job job) {
+        Fence fence = job.fence();
+        boolean outdated = fence.number() == 0;
+        boolean confirmed = true;
+        long endWatermark = job.committed().watermark();
+        for (int shardId : job.definition().listShardIds()) {
+            ShardInfo shard = store.getProposed().findShard(shardId);
+            ShardReport report = shard == null ? null : health.findServingReport(shard);
+            confirmed &= shard == null || (report != null && report.fence() == fence.number());
+            if (report != null) {
+                outdated |= report.fence() > fence.number()
+                        && report.fence() <= store.getProposed().getLastAttempt();
+                endWatermark = Math.max(endWatermark, report.endWatermark());
+            }
+        }
+        if (outdated) {
+            return transaction ->
+                    JobSwitches.fenceJob(transaction, job, fence.pendingSwitch(), "fencing earlier writers");
+        }
+        Change confirmation = new Change.UpdateFence(job.id(), endWatermark, fence.pendingSwitch());
+        return confirmed && fence.endWatermark() == null ? transaction -> transaction.addChange(confirmation) : null;
+    }
+
+    private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        if (pending == null) {
+            return null;
+        }
+        long nowMs = clock.getWallClockMs();
+        boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
+        Long endWatermark = job.fence().endWatermark();
+        boolean committed = endWatermark != null && job.committed().watermark() >= endWatermark;
+        JobState stopState = pending.stopState();
+        if (stopState != null) {
+            boolean reached = committed && job.committed().emitPositions().isEmpty();
+            return reached || timedOut || !job.state().holdsSlots()
+                    ? transaction -> stopJob(transaction, job, stopState, reached)
+                    : null;
+        }
+        boolean running = job.state().holdsSlots();
+        if (job.state() != JobState.FAILED
+                && (!committed
+                        || (running && !timedOut && hasUnfinishedStage(job))
+                        || (job.needsSlots() && membership.isIncomplete()))) {
+            return null;
+        }
+        return transaction -> {
+            LOG.info(
+                    "Job {} switches at watermark={}",
+                    job.spec().name(),
+                    job.committed().watermark());
+            JobSwitches.endSwitch(transaction, job, committed, nowMs);
+            if (job.needsSlots()) {
+                scheduler.deployJob(
+                        transaction,
+                        job.id(),
+                        new Scheduler.Trigger(
+                                null,
+                                "updated",
+                                running
+                                        && !job.spec()
+                                                .equals(pending.definition().spec())));
+            }
+        };
+    }
+
+    /** Whether a removed stage still owes rows, or a fill is about to catch up. */
+    private boolean hasUnfinishedStage(Job job) {
+        Job fill = store.getProposed().findFill(job.id());
+        long watermark = job.committed().watermark();
+        return job.committed().emitPositions().stream()
+                        .anyMatch(position -> job.definition().findStage(position.stageId()) == null)
+                || (fill != null
+                        && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
+                        && !Fills.hasReached(fill, watermark));
+    }
+
+    private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
+        JobSwitches.endSwitch(transaction, job, reached, clock.getWallClockMs());
+        JobTransitions.stopJob(
+                transaction,
+                transaction.getMetadata().getJob(job.id()),
+                state,
+                JobTransitions.describeOperatorStop(state, reached));
+    }
+
+    private @Nullable Consumer<Transaction> superviseFill(Job job) {
+        Job fill = store.getProposed().findFill(job.id());
+        long nowMs = clock.getWallClockMs();
+        boolean steady = job.state() == JobState.RUNNING && job.fence().pendingSwitch() == null;
+        if (fill == null) {
+            boolean due = job.state().holdsSlots()
+                    && job.fence().pendingSwitch() == null
+                    && !job.definition().listFillingStages().isEmpty();
+            return !due
+                    ? null
+                    : transaction -> {
+                        Fills.createFill(transaction, job, nowMs);
+                        Fills.restartFill(
+                                transaction,
+                                job,
+                                requireNonNull(transaction.getMetadata().findFill(job.id())));
+                    };
+        }
+        Execution execution = executor.findExecution(fill);
+        AttemptFailure failure = execution == null ? null : execution.getFailure();
+        if (failure != null && failure.fatal()) {
+            LOG.warn(
+                    "Job {} starts its added stages without history: {}",
+                    job.spec().name(),
+                    failure.cause());
+            return transaction -> Fills.abandonFill(transaction, job, nowMs);
+        } else if (fill.attempt().number() < job.attempt().number()
+                || (execution != null && failure != null && execution.getAgeMs() >= FILL_RESTART_DELAY_MS)) {
+            return transaction -> Fills.restartFill(transaction, job, fill);
+        } else if (!Fills.hasStarted(fill) && fill.committed().epoch() > 0) {
+            return transaction -> Fills.startStages(transaction, job, fill, nowMs);
+        } else if (steady
+                && fill.state() == JobState.RUNNING
+                && Fills.hasReached(fill, job.committed().watermark() - MAX_FILL_LAG_MS)) {
+            return transaction ->
+                    JobSwitches.beginSwitch(transaction, job, null, "taking over the added stages", nowMs);
+        }
+        return null;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.replication.Leader;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's read of an input shard. It waits until the committed clock has reached the requested time. */
+final class InputFetch implements WaitingRequests.Request {
+    private final EventLoop loop;
+    private final Shard shard;
+    private final LogRequest.FetchInput request;
+    private final Responder responder;
+    private EventLoop.@Nullable Timer clockTimer;
+
+    InputFetch(EventLoop loop, Shard shard, LogRequest.FetchInput request, Responder responder) {
+        this.loop = loop;
+        this.shard = shard;
+        this.request = request;
+        this.responder = responder;
+    }
+
+    @Override
+    public boolean tryComplete() {
+        Leader leader = shard.getServingLeader();
+        if (leader == null) {
+            rejectRequest();
+        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs()) {
+            cancelTimer();
+            InputRequests.fetchInput(leader, request, responder);
+        } else {
+            if (clockTimer == null) {
+                clockTimer = loop.scheduleTask(0, this::advanceClock);
+            }
+            return false;
+        }
+        return true;
+    }
+
+    private void advanceClock() {
+        InputWriter writer = shard.getInputWriter();
+        long remainingMs = writer == null ? 0 : writer.advanceClockTo(request.minClockMs());
+        if (remainingMs > 0) {
+            clockTimer = loop.scheduleTask(TimeUnit.MILLISECONDS.toNanos(remainingMs), this::advanceClock);
+        }
+    }
+
+    private void cancelTimer() {
+        if (clockTimer != null) {
+            clockTimer.cancel();
+        }
+    }
+
+    @Override
+    public void rejectRequest() {
+        cancelTimer();
+        responder.sendNotLeader(request.shardId());
+    }
+
+    @Override
+    public int getPayloadBytes() {
+        return 0;
+    }
+}

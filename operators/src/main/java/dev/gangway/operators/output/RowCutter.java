@@ -1,0 +1,97 @@
+package dev.gangway.operators.output;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.protocol.log.RecordBatches;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Cuts the batches of an output topic. Rows of one time are written in order of arrival, which a replay does not repeat,
+ * so a cut between them sorts them first.
+ *
+ * @param timeOffsetMs a row's time minus its timestamp
+ */
+public record RowCutter(int timeOffsetMs) implements RangeCutter {
+    public static final RowCutter EVENTS = new RowCutter(0);
+    public static final RowCutter COUNTS = new RowCutter(-1);
+
+    /** Above the size of a record's length, attributes and deltas. */
+    private static final int ROW_HEADER_BYTES = 16;
+
+    /** The key, value and headers are {@code batch[start, end)}. */
+    private record Row(long time, byte[] batch, int start, int end) implements Comparable<Row> {
+        @Override
+        public int compareTo(Row other) {
+            return time != other.time
+                    ? Long.compare(time, other.time)
+                    : Arrays.compareUnsigned(batch, start, end, other.batch, other.start, other.end);
+        }
+    }
+
+    @Override
+    public List<BatchRange> cutRange(BatchRange range, OutputPosition position, int maxBytes) {
+        List<Row> rows = new ArrayList<>();
+        range.batches().forEach(batch -> readRows(batch, rows));
+        Collections.sort(rows);
+        List<BatchRange> ranges = new ArrayList<>();
+        List<Row> pending = new ArrayList<>();
+        OutputPosition start = position;
+        OutputPosition next = range.start();
+        long byteCount = 0;
+        for (Row row : rows) {
+            OutputPosition current = row.time == next.time() ? next : OutputPosition.atTime(row.time);
+            next = new OutputPosition(row.time, current.rowCount() + 1);
+            if (current.isBefore(position)) {
+                continue;
+            }
+            if (byteCount >= maxBytes) {
+                ranges.add(takeRange(pending, start, current));
+                start = current;
+                byteCount = 0;
+            }
+            pending.add(row);
+            byteCount += ROW_HEADER_BYTES + row.end - row.start;
+        }
+        if (!pending.isEmpty()) {
+            ranges.add(takeRange(pending, start, range.end()));
+        }
+        return ranges;
+    }
+
+    /** See {@link RecordBatchWriter#setTimestampMs} for the base offset. */
+    private void readRows(byte[] batch, List<Row> rows) {
+        ByteBuffer header = ByteBuffer.wrap(batch);
+        long baseTime = header.getLong(RecordBatches.BASE_OFFSET_OFFSET)
+                + header.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET)
+                + timeOffsetMs;
+        ByteReader records = new ByteReader()
+                .wrapArray(batch, RecordBatches.HEADER_BYTES, batch.length - RecordBatches.HEADER_BYTES);
+        ByteReader record = new ByteReader();
+        while (records.getRemaining() > 0) {
+            int start = records.skipPrefixedBytes();
+            record.wrapArray(batch, start, records.getPosition() - start).skipBytes(1); // attributes
+            long time = baseTime + record.readZigzag();
+            record.readZigzag(); // offset delta
+            rows.add(new Row(time, batch, record.getPosition(), records.getPosition()));
+        }
+    }
+
+    private BatchRange takeRange(List<Row> rows, OutputPosition start, OutputPosition end) {
+        List<byte[]> batches = new ArrayList<>();
+        RecordBatchWriter writer = new RecordBatchWriter();
+        writer.start(BatchSink.collectInto(batches), 0, 0);
+        for (Row row : rows) {
+            writer.setTimestampMs(row.time - timeOffsetMs);
+            writer.appendEncodedRow(row.batch, row.start, row.end - row.start);
+        }
+        writer.finishBatch();
+        rows.clear();
+        return new BatchRange(start, end, batches);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.gangway.protocol.cluster;
+
+/**
+ * The way of one barrier through one member.
+ *
+ * @param watermarkLagMs how far its oldest possible row was behind the member's clock when its source sent it
+ * @param stepDurationsUs one for each {@link EpochStep}
+ */
+public record BarrierTrace(long watermarkLagMs, int[] stepDurationsUs) {
+    public long getFirstShuffleUs() {
+        return stepDurationsUs[0];
+    }
+
+    /** The age of the oldest possible row when it became durable. */
+    public long computeLatencyMs() {
+        return watermarkLagMs + (getFirstShuffleUs() + sumProcessingUs()) / 1000;
+    }
+
+    /** The first shuffle is left out, because a source that is ahead of the others waits there. */
+    public long sumProcessingUs() {
+        long durationUs = 0;
+        for (int index = 1; index < stepDurationsUs.length; index++) {
+            durationUs += stepDurationsUs[index];
+        }
+        return durationUs;
+    }
+}

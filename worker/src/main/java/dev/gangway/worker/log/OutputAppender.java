@@ -1,0 +1,181 @@
+package dev.gangway.worker.log;
+
+import dev.gangway.operators.output.RangeCutter;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.OutputPosition;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Sends the sealed ranges of one member's {@link PartitionWriter}s. Those of one shard share a request. */
+public final class OutputAppender {
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    private final LogClient log;
+    private final long fence;
+    private final long maxPendingBytes;
+    private final Runnable progressListener;
+    private final Consumer<String> dataLossListener;
+    private final Map<Integer, ShardAppender> shardsById = new TreeMap<>();
+    /** Sealed and not durable. */
+    private long pendingBytes;
+
+    /** {@code progressListener} runs after each answer of the log; {@code dataLossListener} receives a reason. */
+    public OutputAppender(
+            LogClient log,
+            long fence,
+            long maxPendingBytes,
+            Runnable progressListener,
+            Consumer<String> dataLossListener) {
+        this.log = log;
+        this.fence = fence;
+        this.maxPendingBytes = maxPendingBytes;
+        this.progressListener = progressListener;
+        this.dataLossListener = dataLossListener;
+    }
+
+    /**
+     * The writer of {@link Deployment#NO_TOPIC} discards its batches.
+     *
+     * @param durableTime the log has every row below it
+     * @param startMs rows below it are discarded
+     */
+    public PartitionWriter createWriter(
+            int topicId, int partition, RangeCutter cutter, long durableTime, long startMs) {
+        int shardId =
+                topicId == Deployment.NO_TOPIC ? -1 : log.getTopic(topicId).findShardId(partition);
+        return new PartitionWriter(
+                shardsById.computeIfAbsent(shardId, ShardAppender::new),
+                topicId,
+                partition,
+                cutter,
+                durableTime,
+                startMs);
+    }
+
+    /** Sends every sealed range. */
+    public void flushRanges() {
+        shardsById.values().forEach(ShardAppender::sendRequests);
+    }
+
+    /** Sends the ranges that fill a request, or all of them if the operators would otherwise wait for ever. */
+    public void flushFullRequests() {
+        for (ShardAppender shard : shardsById.values()) {
+            if (shard.unsentBytes >= MAX_REQUEST_BYTES || !isWritable()) {
+                shard.sendRequests();
+            }
+        }
+    }
+
+    /** False while operators must produce no more batches. */
+    public boolean isWritable() {
+        return pendingBytes < maxPendingBytes;
+    }
+
+    public void close() {
+        log.cancelRequests(this);
+        shardsById.clear();
+    }
+
+    private record SentRange(PartitionWriter writer, LogRequest.Range range, OutputPosition knownPosition) {}
+
+    /** The writers of one shard. */
+    final class ShardAppender {
+        private final int shardId;
+        private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
+        private long unsentBytes;
+
+        private ShardAppender(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void addUnsentRange(PartitionWriter writer, long byteCount) {
+            writersWithRanges.add(writer);
+            unsentBytes += byteCount;
+            pendingBytes += byteCount;
+        }
+
+        void addPendingBytes(long byteCount) {
+            pendingBytes += byteCount;
+        }
+
+        /** A request has at most one range of each partition. */
+        private void sendRequests() {
+            unsentBytes = 0;
+            while (!writersWithRanges.isEmpty()) {
+                List<SentRange> sent = new ArrayList<>(writersWithRanges.size());
+                List<byte[]> batches = new ArrayList<>(writersWithRanges.size());
+                int byteCount = 0;
+                for (Iterator<PartitionWriter> writers = writersWithRanges.iterator();
+                        writers.hasNext() && byteCount < MAX_REQUEST_BYTES; ) {
+                    PartitionWriter writer = writers.next();
+                    LogRequest.Range range = writer.sendNextRange(batches);
+                    if (range != null) {
+                        sent.add(new SentRange(writer, range, writer.getLogPosition()));
+                        byteCount += range.byteCount();
+                    }
+                    if (!writer.canSendRange()) {
+                        writers.remove();
+                    }
+                }
+                if (!sent.isEmpty()) {
+                    sendRequest(sent, batches, byteCount);
+                }
+            }
+        }
+
+        private void sendRequest(List<SentRange> sent, List<byte[]> batches, int byteCount) {
+            ByteBuf payload = log.getAllocator().buffer(byteCount);
+            batches.forEach(payload::writeBytes);
+            List<LogRequest.Range> ranges = new ArrayList<>(sent.size());
+            sent.forEach(range -> ranges.add(range.range));
+            log.submitRequest(
+                    OutputAppender.this,
+                    shardId,
+                    requestId -> new LogRequest.Append(requestId, shardId, fence, ranges),
+                    payload,
+                    (response, unusedPayload) -> {
+                        // Fenced ranges never become durable; the coordinator ends the attempt.
+                        if (response instanceof LogResponse.Appended appended) {
+                            handleAnswer(sent, appended.refusals());
+                        } else if (response instanceof LogResponse.Failure failure
+                                && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
+                            reportDataLoss(failure.detail());
+                        }
+                    });
+        }
+
+        private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals) {
+            OutputPosition[] positions = new OutputPosition[sent.size()];
+            Arrays.setAll(positions, index -> sent.get(index).range.end());
+            refusals.forEach(refusal -> positions[refusal.rangeIndex()] = refusal.position());
+            boolean resends = false;
+            for (int index = 0; index < positions.length; index++) {
+                SentRange range = sent.get(index);
+                if (positions[index].isBefore(range.knownPosition)) {
+                    reportDataLoss("partition=" + range.range.partition() + " of topicId=" + range.range.topicId()
+                            + " is at " + positions[index] + ", but was at " + range.knownPosition);
+                    return;
+                }
+                resends |= range.writer.handleAnswer(range.range, positions[index]);
+            }
+            if (resends) {
+                sendRequests();
+            }
+            progressListener.run();
+        }
+
+        private void reportDataLoss(String detail) {
+            dataLossListener.accept("shardId=" + shardId + " has lost committed data: " + detail);
+        }
+    }
+}

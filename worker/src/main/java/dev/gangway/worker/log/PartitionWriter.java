@@ -1,0 +1,169 @@
+package dev.gangway.worker.log;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.output.BatchRange;
+import dev.gangway.operators.output.RangeCutter;
+import dev.gangway.operators.state.StateLimitException;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.runtime.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one output or changelog partition. An operator writes batches and then seals them as a range. Ranges are sent
+ * without waiting for each other. If the log refuses one, because another attempt has written further or a request was
+ * lost, the writer waits for the other answers and continues at the log's position.
+ */
+public final class PartitionWriter implements BatchSink {
+    /** A larger range is cut. */
+    static final int MAX_RANGE_BYTES = 8 << 20;
+    /** Half of a frame. Only a changelog batch can be larger, since it cannot be cut within a step. */
+    static final int MAX_BATCH_BYTES = Network.MAX_FRAME_BYTES / 2;
+
+    private final OutputAppender.ShardAppender shard;
+    private final int topicId;
+    private final int partition;
+    private final RangeCutter cutter;
+
+    /** Sent, and not known to be durable. They precede {@link #unsentRanges}. */
+    private final ArrayDeque<BatchRange> sentRanges = new ArrayDeque<>(4);
+
+    private final ArrayDeque<BatchRange> unsentRanges = new ArrayDeque<>(2);
+    private List<byte[]> openBatches = new ArrayList<>(1);
+    private OutputPosition sealedEnd;
+    /** The highest durable position that the log has reported. */
+    private OutputPosition logPosition = OutputPosition.MIN;
+    /** Nothing before it is written: the log has it, or the job starts later. */
+    private OutputPosition skipPosition;
+
+    private int unansweredCount;
+    private boolean refused;
+
+    PartitionWriter(
+            OutputAppender.ShardAppender shard,
+            int topicId,
+            int partition,
+            RangeCutter cutter,
+            long durableTime,
+            long startMs) {
+        this.shard = shard;
+        this.topicId = topicId;
+        this.partition = partition;
+        this.cutter = cutter;
+        sealedEnd = OutputPosition.atTime(durableTime);
+        skipPosition = OutputPosition.atTime(startMs);
+    }
+
+    @Override
+    public void writeBatch(int keyGroup, byte[] batch, int offset, int length) {
+        if (topicId != Deployment.NO_TOPIC) {
+            addBatch(Arrays.copyOfRange(batch, offset, offset + length));
+        }
+    }
+
+    /** {@code batch} does not change afterwards. */
+    public void addBatch(byte[] batch) {
+        if (batch.length > MAX_BATCH_BYTES) {
+            throw new StateLimitException(
+                    "the events of keyGroup=" + partition + " within " + Watermarks.STEP_MS + " ms of event time need a"
+                            + " changelog batch of " + batch.length + " bytes; the limit is " + MAX_BATCH_BYTES
+                            + ". Submit the job with a higher max_parallelism, or use finer event times");
+        } else if (topicId != Deployment.NO_TOPIC) {
+            openBatches.add(batch);
+        }
+    }
+
+    /** Declares that the batches so far hold exactly the rows below {@code time}. */
+    public void sealRange(long time) {
+        if (time <= sealedEnd.time()) {
+            return;
+        }
+        OutputPosition end = OutputPosition.atTime(time);
+        if (!openBatches.isEmpty()) {
+            addRange(new BatchRange(sealedEnd, end, openBatches));
+            openBatches = new ArrayList<>(1);
+        }
+        sealedEnd = end;
+    }
+
+    /** The log has synced every row below the returned time. */
+    public long getDurableTime() {
+        BatchRange oldest = sentRanges.isEmpty() ? unsentRanges.peek() : sentRanges.peek();
+        return (oldest == null ? sealedEnd : oldest.start()).time();
+    }
+
+    boolean canSendRange() {
+        return !refused && !unsentRanges.isEmpty();
+    }
+
+    /** Moves the next range to {@code batches}, and returns its description; null if none may be sent now. */
+    LogRequest.@Nullable Range sendNextRange(List<byte[]> batches) {
+        if (!canSendRange()) {
+            return null;
+        }
+        BatchRange range = unsentRanges.remove();
+        OutputPosition previousEnd =
+                sentRanges.isEmpty() ? logPosition : sentRanges.getLast().end();
+        sentRanges.add(range);
+        unansweredCount++;
+        batches.addAll(range.batches());
+        return new LogRequest.Range(
+                topicId, partition, previousEnd, range.start(), range.end(), (int) range.countBytes());
+    }
+
+    /**
+     * {@code position} is the partition's durable position after the log has accepted or refused {@code range}.
+     *
+     * @return whether ranges must be sent again
+     */
+    boolean handleAnswer(LogRequest.Range range, OutputPosition position) {
+        if (logPosition.isBefore(position)) {
+            logPosition = position;
+            skipPosition = skipPosition.isBefore(position) ? position : skipPosition;
+        }
+        refused |= logPosition.isBefore(range.end());
+        while (!sentRanges.isEmpty()
+                && !logPosition.isBefore(sentRanges.element().end())) {
+            shard.addPendingBytes(-sentRanges.remove().countBytes());
+        }
+        boolean resends = --unansweredCount == 0 && refused;
+        if (resends) {
+            refused = false;
+            List<BatchRange> ranges = new ArrayList<>(sentRanges);
+            ranges.addAll(unsentRanges);
+            sentRanges.clear();
+            unsentRanges.clear();
+            ranges.forEach(pending -> shard.addPendingBytes(-pending.countBytes()));
+            ranges.forEach(this::addRange);
+        }
+        return resends;
+    }
+
+    OutputPosition getLogPosition() {
+        return logPosition;
+    }
+
+    private void addRange(BatchRange range) {
+        if (!skipPosition.isBefore(range.end())) {
+            return;
+        }
+        boolean overlaps = range.start().isBefore(skipPosition);
+        if (overlaps || range.countBytes() > MAX_RANGE_BYTES) {
+            cutter.cutRange(range, overlaps ? skipPosition : range.start(), MAX_RANGE_BYTES / 2)
+                    .forEach(this::queueRange);
+        } else {
+            queueRange(range);
+        }
+    }
+
+    private void queueRange(BatchRange range) {
+        unsentRanges.add(range);
+        shard.addUnsentRange(this, range.countBytes());
+    }
+}

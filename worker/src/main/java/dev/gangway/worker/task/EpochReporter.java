@@ -1,0 +1,92 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.deduplicate.DeduplicateOperator;
+import dev.gangway.protocol.cluster.RecordCounts;
+import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayDeque;
+
+/** Answers the coordinator's requests for a member's part of an epoch, and frees what each commit has passed. */
+final class EpochReporter {
+    /** Dropping an older answer only delays the release of memory until the next commit. */
+    private static final int MAX_REPORT_COUNT = 64;
+
+    private final TaskContext context;
+    private final SourceTask source;
+    private final DeduplicateTask deduplicate;
+    private final WindowTask windows;
+    private final BarrierStopwatch stopwatch;
+    /** The answers that may yet be committed, oldest first. */
+    private final ArrayDeque<NodeMessage.EpochPrepared> reports = new ArrayDeque<>();
+
+    private long preparedWatermark;
+    private long committedWatermark;
+
+    EpochReporter(
+            TaskContext context,
+            SourceTask source,
+            DeduplicateTask deduplicate,
+            WindowTask windows,
+            BarrierStopwatch stopwatch) {
+        this.context = context;
+        this.source = source;
+        this.deduplicate = deduplicate;
+        this.windows = windows;
+        this.stopwatch = stopwatch;
+        committedWatermark = context.getDeployment().base().watermark();
+        preparedWatermark = committedWatermark;
+    }
+
+    NodeMessage.EpochPrepared prepareEpoch(CoordinatorMessage.PrepareEpoch request) {
+        applyCommit(request);
+        preparedWatermark = Math.max(preparedWatermark, request.watermark());
+        long durableWatermark = findDurableWatermark();
+        RecordCounts counts = source.getOperator().getCounts().sumCountsBelow(preparedWatermark);
+        DeduplicateOperator operator = deduplicate.getOperator();
+        NodeMessage.EpochPrepared report = new NodeMessage.EpochPrepared(
+                request.attempt(),
+                context.getMemberIndex(),
+                request.epoch(),
+                preparedWatermark,
+                durableWatermark,
+                !deduplicate.isRestoring() && source.awaitsInput(durableWatermark),
+                source.takeCheckpoints(preparedWatermark, request.epoch()),
+                windows.listEmitPositions(preparedWatermark),
+                operator == null
+                        ? counts
+                        : counts.addCounts(operator.getCounts().sumCountsBelow(preparedWatermark)),
+                source.getDeletedThroughMs(),
+                stopwatch.takeSlowestTrace());
+        if (reports.size() == MAX_REPORT_COUNT) {
+            reports.remove();
+        }
+        reports.add(report);
+        return report;
+    }
+
+    /** The member permits a commit at this watermark. */
+    long findDurableWatermark() {
+        long time = Math.min(deduplicate.findDurableTime(), windows.findDurableTime());
+        return Math.max(preparedWatermark, Watermarks.roundDownToStep(time));
+    }
+
+    long getCommittedWatermark() {
+        return committedWatermark;
+    }
+
+    private void applyCommit(CoordinatorMessage.PrepareEpoch request) {
+        committedWatermark = Math.max(committedWatermark, request.committedWatermark());
+        if (request.committedEpoch() > 0) {
+            source.markCommitted(committedWatermark);
+        }
+        while (!reports.isEmpty() && reports.element().epoch() <= request.committedEpoch()) {
+            NodeMessage.EpochPrepared report = reports.remove();
+            // A new leader may reuse the epoch number of an answer that its predecessor did not commit.
+            if (report.epoch() == request.committedEpoch() && report.watermark() == committedWatermark) {
+                deduplicate.markCommitted(committedWatermark);
+                windows.markCommitted(committedWatermark, report.emitPositions());
+            }
+        }
+    }
+}
