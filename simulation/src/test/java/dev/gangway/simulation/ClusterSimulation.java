@@ -202,7 +202,9 @@ final class ClusterSimulation {
         if (scenario.failoverOnly()) {
             faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
         } else {
-            faults.injectDataLoss(this::awaitReplication);
+            faults.injectDataLoss(
+                    scenario.jobs().size() == 1 && scenario.inputRetentionMs() >= TimeUnit.DAYS.toMillis(1),
+                    this::awaitReplication);
             faults.runOverlappingFaults(scenario.faultPeriodMs());
         }
         LOG.info("The faults have ended");

@@ -12,6 +12,8 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import java.util.List;
@@ -127,6 +129,49 @@ class MetadataRollbackTest {
         fixture.submitJob(JOB);
         fixture.produceRecords(TOPIC, 1);
         fixture.awaitJobProgress();
+        fixture.verifyRecords();
+    }
+
+    @ParameterizedTest(name = "lostFence={0}")
+    @ValueSource(booleans = {false, true})
+    void jobContinuesFromItsOldCommitAndRepeatsNoRow(boolean lostFence) {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.produceRecords(TOPIC, 2);
+        if (lostFence) {
+            fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+            fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        restoreCoordinators(backup);
+        awaitRollback();
+
+        assertThat(fixture.acceptDataLoss().jobs())
+                .extracting(DataLossReport.AffectedJob::name)
+                .containsExactly(JOB);
+
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+        new OutputCheck(RecoveryFixture.createSpec(JOB), fixture.history)
+                .checkOutput(fixture.getJob(JOB), new VisibilityCheck(cluster));
+    }
+
+    @Test
+    void jobFailsIfItsChangelogHasMovedOnSinceTheBackup() {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.produceRecords(TOPIC, 15);
+        fixture.verifyRecords();
+        restoreCoordinators(backup);
+        awaitRollback();
+
+        fixture.acceptDataLoss();
+
+        fixture.waitUntil(status -> fixture.getJob(JOB).state() == JobState.FAILED);
+        assertThat(fixture.getJob(JOB).reason()).contains("deleted changelog");
         fixture.verifyRecords();
     }
 

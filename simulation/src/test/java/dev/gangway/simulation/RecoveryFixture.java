@@ -106,7 +106,11 @@ final class RecoveryFixture {
     }
 
     void submitJob(String name) {
-        JobSpec spec = new JobSpec(
+        callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, createSpec(name))));
+    }
+
+    static JobSpec createSpec(String name) {
+        return new JobSpec(
                 name,
                 2,
                 1,
@@ -125,7 +129,6 @@ final class RecoveryFixture {
                 new JobSpec.Deduplicate("event_id", 2_000, name + "-unique"),
                 List.of(),
                 name + "-exceptions");
-        callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, spec)));
     }
 
     JobStatus getJob(String name) {

@@ -138,13 +138,15 @@ final class RollbackRecovery {
     }
 
     private boolean isUsedByJob(TopicInfo changelog) {
-        return metadata.getJobs().stream()
+        return metadata.getJobsAndFills().stream()
                 .filter(job -> !job.state().hasEnded())
-                .flatMap(job -> job.definition().stages().stream())
+                .flatMap(job -> job.listAllStages().stream())
                 .anyMatch(stage -> stage.changelogTopicId() == changelog.id());
     }
 
+    /** The job's shards may have a fence that the metadata has lost, so it needs a newer one. */
     private void restartJob(Job job) {
+        transaction.addChange(new Change.FenceJob(job.id(), job.fence().pendingSwitch()));
         JobTransitions.restartWithoutState(transaction, job, CAUSE);
         affectedJobs.add(new AffectedJob(
                 job.spec().name(),

@@ -117,6 +117,7 @@ final class ShardLossRecovery {
             } else if (reads) {
                 rewindJob(job, shard);
             } else if (job.id() == shard.jobId()) {
+                JobTransitions.restartWithoutState(transaction, job, "shard " + shard.id() + " continued after a loss");
                 addEffect(
                         job,
                         "has lost " + (shard.kind() == TopicKind.OUTPUT ? "rows" : "state") + " in shard " + shard.id()
@@ -132,6 +133,19 @@ final class ShardLossRecovery {
             lostCount +=
                     Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
         }
+        rewindCheckpoints(job, endOffsets);
+        Job fill = metadata.findFill(job.id());
+        if (fill != null) {
+            rewindCheckpoints(fill, endOffsets);
+        }
+        JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
+        addEffect(
+                job,
+                (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
+                        + shard.id() + ": their rows stay, and it reads the new records at their offsets");
+    }
+
+    private void rewindCheckpoints(Job job, Map<Integer, Long> endOffsets) {
         long minWatermark = job.spec().source().mode() == JobSpec.Mode.LIVE
                 ? job.committed().watermark() + UNCOMMITTED_RESULTS_MS
                 : Watermarks.MIN;
@@ -139,11 +153,6 @@ final class ShardLossRecovery {
         endOffsets.forEach(
                 (partition, offset) -> lossesByPartition.put(partition, new InputLoss(offset, minWatermark)));
         transaction.addChange(new Change.RewindInput(job.id(), lossesByPartition));
-        JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
-        addEffect(
-                job,
-                (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
-                        + shard.id() + ": their rows stay, and it reads the new records at their offsets");
     }
 
     /** The end of the log that the election will adopt. */

@@ -44,6 +44,10 @@ public final class JobTransitions {
         } else {
             stopJob(transaction, job, job.state(), job.attempt().reason());
         }
+        Job fill = transaction.getMetadata().findFill(job.id());
+        if (fill != null) {
+            Fills.restartFill(transaction, transaction.getMetadata().getJob(job.id()), fill);
+        }
     }
 
     /** Cancels a job that has never committed, and deletes what its admission created, apart from the job's record. */

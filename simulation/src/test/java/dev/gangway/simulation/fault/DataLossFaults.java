@@ -67,11 +67,14 @@ final class DataLossFaults {
         pollStatus();
     }
 
-    /** All coordinators restart from an old backup, and later from their newest directories. */
-    void rollBackCoordinators() {
+    /**
+     * All coordinators restart from an old backup. Later their newest directories return, or the operator consents. The
+     * backup is recent enough for the changelogs, so even then no row may be lost or repeated.
+     */
+    void rollBackCoordinators(boolean consents) {
         ConsensusGroup consensus = cluster.getConsensus();
         ConsensusGroup.Backup old = consensus.takeBackup();
-        simulator.runFor(RECORDING_PERIOD.multipliedBy(2).plusMillis(random.nextInt(3_000)));
+        simulator.runFor(RECORDING_PERIOD.multipliedBy(2).plusMillis(random.nextInt(1_500)));
         ConsensusGroup.Backup newest = consensus.takeBackup();
         LOG.info("The coordinators restart from old metadata");
         rolledBack = true;
@@ -84,9 +87,13 @@ final class DataLossFaults {
         long version = cluster.refreshTopology().version();
         simulator.runFor(Duration.ofMillis(random.nextInt(3_000)));
         require(cluster.refreshTopology().version() == version, "waiting coordinators have changed the topology");
-        LOG.info("The coordinators restart from their newest metadata");
-        consensus.restoreBackup(newest);
-        cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        if (consents) {
+            acceptDataLoss();
+        } else {
+            LOG.info("The coordinators restart from their newest metadata");
+            consensus.restoreBackup(newest);
+            cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        }
         simulator.runUntil(() -> rollbackWait == null, DETECTION_TIMEOUT);
         rolledBack = false;
     }
@@ -175,11 +182,7 @@ final class DataLossFaults {
                     && shard.id() > lastInitialShardId
                     && !damagedShardsById.containsKey(shard.id())) {
                 // One empty disk suffices if another replica of the new shard has stored nothing yet. Nothing is lost.
-                if (consentSession.isIdle()) {
-                    consentSession.submitCommand(
-                            "accept data loss",
-                            (service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
-                }
+                acceptDataLoss();
                 continue;
             }
             ShardInfo damaged = damagedShardsById.get(shard.id());
@@ -198,6 +201,14 @@ final class DataLossFaults {
                 LOG.info("The intact files return for {}", shard);
                 damagedIds.forEach(nodeId -> returnFiles(nodeId, shard));
             }
+        }
+    }
+
+    private void acceptDataLoss() {
+        if (consentSession.isIdle()) {
+            consentSession.submitCommand(
+                    "accept data loss",
+                    (service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
         }
     }
 
