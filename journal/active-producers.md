@@ -1,5 +1,7 @@
 # Which producers hold the watermark
 
+These are the rules of release 0.2.0, which still apply to the input that it stored. [watermark-holds.md](watermark-holds.md) describes their successors. The comparison programs are in commit 1cf26f3.
+
 ## Problem
 
 A watermark that only follows the log's clock makes a paused producer's backlog late. One that waits for every producer

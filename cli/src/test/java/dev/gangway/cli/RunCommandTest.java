@@ -49,6 +49,17 @@ class RunCommandTest {
     }
 
     @Test
+    void jobWithoutAnEventTimeCountsTheFileAsAppendedAtOnce() throws IOException {
+        Path job = Files.writeString(directory.resolve("job.yaml"), JSON_JOB.replace(", event_time: time", ""));
+
+        for (String input : List.of("user\nann\nann\n", "{\"user\": \"ann\"}\n{\"user\": \"ann\"}\n")) {
+            CommandResult result = runJob(job, input);
+            assertThat(result.stderr()).isEmpty();
+            assertThat(result.stdout().lines()).hasSize(2).allMatch(line -> line.contains("\"count_2s\":2"));
+        }
+    }
+
+    @Test
     void countsTheExample() {
         CommandResult result = runJob(EXAMPLE_JOB, EXAMPLE_CSV);
 

@@ -17,12 +17,16 @@ import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
+import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class JobLifecycleTest {
 
@@ -200,6 +204,19 @@ class JobLifecycleTest {
     }
 
     @Test
+    void updateWithTheUnchangedFileKeepsTheDefaultsOfAnEarlierRelease(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("job.yaml"), """
+                name: job
+                source: {topic: input, format: json, event_time: event_time}
+                deduplicate: {key: event_id, retention: 5m, output: job-unique}
+                """);
+        cluster.submitJob("job", 1);
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.updateJob(JobFileParser.parseJobFile(file)).stages()).hasSize(1);
+    }
+
+    @Test
     void statusAggregatesTheMembersMetrics() {
         cluster.submitJob("job", 2);
         cluster.runForMs(3_000);
@@ -208,6 +225,7 @@ class JobLifecycleTest {
         assertThat(job.metrics().stateBytes()).isEqualTo(2_000);
         assertThat(job.metrics().commitLatency().p50Ms()).isBetween(0.1, 5.0);
         assertThat(job.stages()).extracting(JobStatus.Stage::rowCount).containsExactly(0L, 14L, 0L);
+        assertThat(job.metrics().coveringOutOfOrdernessMs()).isEqualTo(50 + 71);
         assertThat(job.watermarkHolder())
                 .isEqualTo(new JobStatus.WatermarkHolder(
                         0, 500, job.workers().get(0), 42L, new WatermarkHold(WatermarkHold.STEADY_PRODUCER, 550, 42L)));

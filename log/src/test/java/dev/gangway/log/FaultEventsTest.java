@@ -168,15 +168,29 @@ class FaultEventsTest {
         assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
     }
 
+    /** The new process cannot answer or close the connections on which clients wait. */
+    @Test
+    void silenceOutlastsAPowerLossAndTheReturnOfLeadership() {
+        cluster.getHost("log0").cutPower();
+        pollReports(5_000);
+        cluster.getHost("log0").restartProcess();
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log0");
+
+        assertThat(pollReports(2_000))
+                .isNotEmpty()
+                .allMatch(report -> report.ongoing().contains(SILENT_NODE));
+    }
+
     @Test
     void formerLeaderReturnsFromAPartition() {
         cluster.getSimulator().getNetwork().isolateHost(cluster.getHost("log1"));
         assertThat(getLast(pollReports(10_000)).ongoing()).containsExactly(SILENT_NODE);
         cluster.getSimulator().getNetwork().healAllLinks();
 
-        assertThat(pollReports(3_000).get(0))
-                .extracting(FaultReport::ongoing, FaultReport::occurred)
-                .containsExactly(Set.of(), Set.of(RECONNECT));
+        List<FaultReport> reports = pollReports(3_000);
+        assertThat(reports.get(0).occurred()).containsExactly(RECONNECT);
+        assertThat(getLast(reports).ongoing()).isEmpty();
         assertThat(rejoinedNodeIds).containsExactly("log1");
     }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalSource implements RowSink, EventSink {
     /** The end of the year 9999. Results do not depend on today's date, and a time in microseconds is still future. */
-    private static final long APPEND_TIME_MS = 253_402_300_799_999L;
+    private static final long LATEST_APPEND_TIME_MS = 253_402_300_799_999L;
 
     /** As seconds, these times span the years 2001 to 2286; as milliseconds, they lie in early 1970. */
     private static final long MIN_SECONDS = 1_000_000_000L;
@@ -35,6 +35,7 @@ final class LocalSource implements RowSink, EventSink {
     private static final long MAX_SECONDS = 9_999_999_999L;
 
     private final JobSpec job;
+    private final long appendTimeMs;
     private final EventSink downstream;
     private final SourceOperator source;
     private final ValueCodec codec;
@@ -48,6 +49,8 @@ final class LocalSource implements RowSink, EventSink {
 
     LocalSource(JobSpec job, EventSink downstream) {
         this.job = job;
+        // Without an event time field, the file counts as appended at once, now.
+        appendTimeMs = job.source().eventTimeField() == null ? System.currentTimeMillis() : LATEST_APPEND_TIME_MS;
         this.downstream = downstream;
         exceptionRows = new ExceptionRows(job.source().describeEventTime());
         source = new SourceOperator(LocalStages.createLocalJob(job, job.source().format()), this);
@@ -67,14 +70,14 @@ final class LocalSource implements RowSink, EventSink {
         batchWriter.start(
                 (partition, batch, offset, length) -> readBatch(line, Unpooled.wrappedBuffer(batch, offset, length)),
                 0,
-                APPEND_TIME_MS);
+                appendTimeMs);
         batchWriter.appendRow(null, value, 0, value.length);
         batchWriter.finishBatch();
     }
 
     private void readBatch(long line, ByteBuf batch) {
         batch.setLong(RecordBatches.BASE_OFFSET_OFFSET, line);
-        source.startReader(0, line, line + 1).readBatches(batch, List.of(), APPEND_TIME_MS);
+        source.startReader(0, line, line + 1).readBatches(batch, List.of(), appendTimeMs);
     }
 
     private void rejectRow(long line, String detail) {

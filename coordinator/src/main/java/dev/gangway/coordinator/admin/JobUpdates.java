@@ -12,7 +12,7 @@ import java.util.function.Function;
 
 /** The rules of {@code job update}: parallelism may change, and window stages may be added or removed. */
 final class JobUpdates {
-    /** The default of release 0.2.0. A job keeps it if its unchanged file now yields the current default. */
+    private static final long FORMER_MAX_OUT_OF_ORDERNESS_MS = 50;
     private static final long FORMER_FAILOVER_TIMEOUT_MS = 45_000;
 
     private JobUpdates() {}
@@ -56,15 +56,22 @@ final class JobUpdates {
                 update,
                 source -> Optional.ofNullable(source.schema()).map(AvroSchemas::parseSchema));
         requireEqual("source.event_time", old, update, source -> Optional.ofNullable(source.eventTimeField()));
-        requireEqual("source.max_out_of_orderness", old, update, JobSpec.Source::maxOutOfOrdernessMs);
+        requireEqualOrDefault(
+                "source.max_out_of_orderness",
+                old.maxOutOfOrdernessMs(),
+                update.maxOutOfOrdernessMs(),
+                FORMER_MAX_OUT_OF_ORDERNESS_MS,
+                JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS);
         requireEqual("source.max_clock_skew", old, update, JobSpec.Source::maxClockSkewMs);
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
         requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
         requireEqual("source.reconnect_timeout", old, update, JobSpec.Source::reconnectTimeoutMs);
-        if (old.failoverTimeoutMs() != FORMER_FAILOVER_TIMEOUT_MS
-                || update.failoverTimeoutMs() != JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS) {
-            requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
-        }
+        requireEqualOrDefault(
+                "source.failover_timeout",
+                old.failoverTimeoutMs(),
+                update.failoverTimeoutMs(),
+                FORMER_FAILOVER_TIMEOUT_MS,
+                JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS);
         requireEqual("source.mode", old, update, JobSpec.Source::mode);
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }
@@ -101,6 +108,14 @@ final class JobUpdates {
         requireEqual(prefix + "sizes", old, update, window -> List.of(window.sizesMs(), window.countFields()));
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
+    }
+
+    /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
+    private static void requireEqualOrDefault(
+            String field, long oldMs, long updateMs, long formerDefaultMs, long defaultMs) {
+        if (oldMs != formerDefaultMs || updateMs != defaultMs) {
+            requireEqual(field, oldMs, updateMs, value -> value);
+        }
     }
 
     private static <T> void requireEqual(String field, T old, T update, Function<T, Object> accessor) {

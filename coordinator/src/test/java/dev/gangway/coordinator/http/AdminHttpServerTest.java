@@ -99,6 +99,8 @@ class AdminHttpServerTest {
                         "gangway_coordinator_leader{node=\"coordinator-0\"} 1.0",
                         "gangway_node_up{node=\"worker-37\",role=\"worker\"} 0.0",
                         "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0",
+                        "gangway_job_watermark_hold_start_time_seconds{cause=\"backlog\",job_name=\"card-velocity\"} 1.80000000005E9",
+                        "gangway_job_covering_out_of_orderness_seconds{job_name=\"card-velocity\"} 0.18",
                         "gangway_job_commit_latency_seconds{job_name=\"card-velocity\",percentile=\"99\"} 0.021");
         List<String> alertMetricNames = Pattern.compile("gangway_\\w+")
                 .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yaml")))

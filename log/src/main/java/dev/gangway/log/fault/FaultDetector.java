@@ -24,8 +24,10 @@ import java.util.stream.Collectors;
  * node that leads nothing does not.
  */
 public final class FaultDetector {
-    /** No node is silent. */
     static final long NO_SILENCE = Long.MAX_VALUE;
+
+    /** A stock producer's longest delivery timeout. */
+    private static final long VANISHED_MEMORY_MS = 300_000;
 
     private static final long RELAY_PERIOD_MS = 150;
 
@@ -41,6 +43,9 @@ public final class FaultDetector {
     private final Map<Integer, InputShard> shardsById = new TreeMap<>();
     private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
     private final Map<String, PeerPresence> peersById = new TreeMap<>();
+    /** The topics with an unavailable shard or a silent former leader, as of the last tick. */
+    private List<Integer> blockedTopicIds = List.of();
+
     private Runnable rejoinListener = () -> {};
     private long rejoinDeadlineMs = Long.MIN_VALUE;
 
@@ -81,6 +86,11 @@ public final class FaultDetector {
                 .map(LogNodeInfo::id)
                 .filter(nodeId -> !nodeId.equals(node.getId()))
                 .collect(Collectors.toSet());
+        peersById.forEach((peerId, peer) -> {
+            if (!peerIds.contains(peerId)) {
+                recordVanishing(peerId, peer);
+            }
+        });
         peersById.keySet().retainAll(peerIds);
         peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(runningMs)));
 
@@ -113,6 +123,9 @@ public final class FaultDetector {
     /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */
     public void handleTick(List<Integer> availableShardIds) {
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
+        blockedTopicIds = topicsById.keySet().stream()
+                .filter(topicId -> getUnavailableMs(topicId) > 0 || findSilenceMs(getTopic(topicId)) != NO_SILENCE)
+                .toList();
         long runningMs = pauses.getRunningTimeMs();
         // A Java client whose connections close while a node is silent may then retry only that node.
         if (runningMs <= rejoinDeadlineMs && peersById.values().stream().noneMatch(peer -> peer.isSilent(runningMs))) {
@@ -135,7 +148,9 @@ public final class FaultDetector {
                 topicsById.entrySet().stream()
                         .filter(entry -> entry.getValue().written)
                         .map(entry -> new NodeReport.WrittenTopic(
-                                entry.getKey(), entry.getValue().getIrregularForMs(nowMs)))
+                                entry.getKey(),
+                                entry.getValue().getIrregularForMs(nowMs),
+                                findObservedSilenceMs(entry.getValue())))
                         .toList());
     }
 
@@ -143,6 +158,9 @@ public final class FaultDetector {
         PeerPresence peer = peersById.get(peerId);
         if (peer == null) {
             return;
+        }
+        if (!peer.isSameProcess(report)) {
+            recordVanishing(peerId, peer);
         }
         recordAnswer(peerId, peer, report);
         report.availableShardIds().forEach(shardId -> markAvailable(shardId, peerId));
@@ -155,6 +173,11 @@ public final class FaultDetector {
         for (NodeReport.WrittenTopic written : report.writtenTopics()) {
             TopicFaults topic = getTopic(written.topicId());
             topic.written = true;
+            if (written.silenceMs() == NO_SILENCE) {
+                topic.silenceStartsByReporterMs.remove(peerId);
+            } else {
+                topic.silenceStartsByReporterMs.put(peerId, pauses.getRunningTimeMs() - written.silenceMs());
+            }
             // Counted from before the report, so that its echo cannot extend the period.
             topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
         }
@@ -169,7 +192,8 @@ public final class FaultDetector {
         boolean isolated = peer.isSameProcess(report)
                 && peersById.values().stream().noneMatch(other -> other.isAnswering(runningMs));
         List<Integer> waitingTopicIds = topicsById.keySet().stream()
-                .filter(topicId -> getUnavailableMs(topicId) > 0 || isSilentFormerLeader(getTopic(topicId), peerId))
+                .filter(topicId -> getUnavailableMs(topicId) > 0
+                        || findSilenceAsFormerLeaderMs(getTopic(topicId), peerId) != NO_SILENCE)
                 .toList();
         if (peer.recordAnswer(report, runningMs) > RECONNECT_THRESHOLD_MS) {
             waitingTopicIds.forEach(topicId -> getTopic(topicId).recordFault(Fault.RECONNECT, getTimeMs()));
@@ -178,10 +202,28 @@ public final class FaultDetector {
     }
 
     /** The peer's host has closed or refused a connection. */
-    public void recordPeerEnd(String peerId) {
+    public void recordPeerEnd(String peerId, boolean refused) {
         PeerPresence peer = peersById.get(peerId);
-        if (peer != null) {
-            peer.recordEnd(pauses.getRunningTimeMs());
+        if (peer == null) {
+            return;
+        }
+        if (refused) {
+            recordVanishing(peerId, peer);
+        }
+        peer.recordEnd(pauses.getRunningTimeMs());
+    }
+
+    /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
+    private void recordVanishing(String peerId, PeerPresence peer) {
+        long runningMs = pauses.getRunningTimeMs();
+        if (!peer.mayHaveVanished(runningMs)) {
+            return;
+        }
+        for (InputShard shard : shardsById.values()) {
+            TopicFaults topic = getTopic(shard.topicId);
+            if (shard.leader.equals(peerId) || findSilenceAsFormerLeaderMs(topic, peerId) != NO_SILENCE) {
+                topic.vanishedMs = Math.max(topic.vanishedMs, runningMs - peer.getSilenceMs(runningMs));
+            }
         }
     }
 
@@ -222,6 +264,15 @@ public final class FaultDetector {
         return false;
     }
 
+    /** After a restart of all replicas, no node knows which ones led the topic before. */
+    void assumeAllPeersLed(TopicFaults topic) {
+        peersById.keySet().forEach(peerId -> topic.deposedTimesMs.putIfAbsent(peerId, pauses.getRunningTimeMs()));
+    }
+
+    boolean isOtherTopicBlocked(int topicId) {
+        return blockedTopicIds.size() > (blockedTopicIds.contains(topicId) ? 1 : 0);
+    }
+
     /** The longest current unavailability of a shard of the topic, or 0. */
     long getUnavailableMs(int topicId) {
         long nowMs = getTimeMs();
@@ -243,25 +294,39 @@ public final class FaultDetector {
                 : 0;
     }
 
-    /** The shortest silence of a former leader of the topic, or {@link #NO_SILENCE}. */
+    /** The shortest silence of a former leader of the topic that this node or a peer knows, or {@code NO_SILENCE}. */
     long findSilenceMs(TopicFaults topic) {
-        long shortestMs = NO_SILENCE;
-        for (Map.Entry<String, PeerPresence> entry : peersById.entrySet()) {
-            if (isSilentFormerLeader(topic, entry.getKey())) {
-                shortestMs = Math.min(shortestMs, entry.getValue().getSilenceMs(pauses.getRunningTimeMs()));
+        long runningMs = pauses.getRunningTimeMs();
+        long shortestMs = findObservedSilenceMs(topic);
+        for (Map.Entry<String, Long> entry : topic.silenceStartsByReporterMs.entrySet()) {
+            PeerPresence reporter = peersById.get(entry.getKey());
+            if (reporter != null && reporter.isAnswering(runningMs)) {
+                shortestMs = Math.min(shortestMs, runningMs - entry.getValue());
             }
         }
         return shortestMs;
     }
 
-    private boolean isSilentFormerLeader(TopicFaults topic, String peerId) {
+    private long findObservedSilenceMs(TopicFaults topic) {
+        long runningMs = pauses.getRunningTimeMs();
+        long shortestMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
+        for (String peerId : topic.deposedTimesMs.keySet()) {
+            shortestMs = Math.min(shortestMs, findSilenceAsFormerLeaderMs(topic, peerId));
+        }
+        return shortestMs;
+    }
+
+    private long findSilenceAsFormerLeaderMs(TopicFaults topic, String peerId) {
         Long deposedMs = topic.deposedTimesMs.get(peerId);
         PeerPresence peer = peersById.get(peerId);
         if (deposedMs == null || peer == null) {
-            return false;
+            return NO_SILENCE;
         }
         long runningMs = pauses.getRunningTimeMs();
-        return peer.isSilent(runningMs) && runningMs - deposedMs <= peer.getSilenceMs(runningMs) + STALE_LEADER_MS;
+        long silenceMs = peer.getSilenceMs(runningMs);
+        return peer.isSilent(runningMs) && runningMs - deposedMs - STALE_LEADER_MS <= silenceMs
+                ? silenceMs
+                : NO_SILENCE;
     }
 
     /** What is recorded for an unknown topic is discarded. */

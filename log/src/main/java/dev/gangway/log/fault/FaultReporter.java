@@ -1,5 +1,7 @@
 package dev.gangway.log.fault;
 
+import static dev.gangway.log.fault.FaultDetector.NO_SILENCE;
+
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
@@ -27,7 +29,7 @@ public final class FaultReporter {
     private @Nullable FaultReport lastReport;
     private boolean restarted;
     private long seenPauseMs;
-    private long lastSilenceMs = FaultDetector.NO_SILENCE;
+    private long lastSilenceMs = NO_SILENCE;
     private boolean commitStalled;
 
     /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
@@ -46,6 +48,7 @@ public final class FaultReporter {
         }
         if (restarted) {
             pendingFaults.add(Fault.RECONNECT);
+            detector.assumeAllPeersLed(topic);
         }
     }
 
@@ -103,7 +106,8 @@ public final class FaultReporter {
         addIf(ongoing, Fault.DELAY, wasDelayed ? commitStalled : stalledMs > Math.max(COMMIT_STALL_MS, minDelayMs));
         addIf(ongoing, Fault.UNAVAILABLE, unavailableMs > 0);
         addIf(ongoing, Fault.NO_SPACE, topic.lacksSpace(nowMs));
-        addIf(ongoing, Fault.SILENT_NODE, silenceMs != FaultDetector.NO_SILENCE);
+        addIf(ongoing, Fault.SILENT_NODE, silenceMs != NO_SILENCE);
+        addIf(ongoing, Fault.OTHER_TOPIC, detector.isOtherTopicBlocked(topicId));
         addIf(ongoing, Fault.COLD_START, !topic.written);
 
         Set<Fault> occurred = EnumSet.copyOf(pendingFaults);
@@ -120,15 +124,14 @@ public final class FaultReporter {
                 && ongoing.equals(lastReport.ongoing())
                 && (occurred.isEmpty() || onlyRefusals)
                 && (!irregular || lastReport.irregularProducers())
-                && (silenceMs >= lastSilenceMs || silenceMs == FaultDetector.NO_SILENCE)) {
+                && silenceMs >= lastSilenceMs - PeerPresence.SILENCE_THRESHOLD_MS) {
             lastSilenceMs = silenceMs;
             return null;
         }
         long delayMs = Math.max(
                 Math.max(pauseMs, ongoing.contains(Fault.DELAY) ? stalledMs : 0),
                 occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
-        return new FaultReport(
-                ongoing, occurred, irregular, delayMs, silenceMs == FaultDetector.NO_SILENCE ? 0 : silenceMs);
+        return new FaultReport(ongoing, occurred, irregular, delayMs, silenceMs == NO_SILENCE ? 0 : silenceMs);
     }
 
     private static void addIf(Set<Fault> faults, Fault fault, boolean condition) {

@@ -40,10 +40,18 @@ final class PeerPresence {
         return report.incarnation() == incarnation;
     }
 
-    /** The node's host has closed or refused a connection, so clients get errors at once. */
+    /** The node's host has closed or refused a connection. */
     void recordEnd(long nowMs) {
         endTimeMs = ended ? endTimeMs : nowMs;
         ended = true;
+    }
+
+    /**
+     * Whether a process, if it is gone now, left without closing its connections, as at a power loss. One that has never
+     * answered may merely be slow to start.
+     */
+    boolean mayHaveVanished(long nowMs) {
+        return isSilent(nowMs) && (incarnation != 0 || getSilenceMs(nowMs) > RECONNECT_THRESHOLD_MS);
     }
 
     /** Only recently, since a firewall may refuse connections to a node that others report as available. */

@@ -19,6 +19,12 @@ final class TopicFaults {
     /** The running time at which each node last lost the leadership of a shard. */
     final Map<String, Long> deposedTimesMs = new HashMap<>();
 
+    /** The running time at which a former leader fell silent, by the peer that reports it. A restarted node has only these. */
+    final Map<String, Long> silenceStartsByReporterMs = new HashMap<>();
+
+    /** The running time of the last answer of a leader that vanished. Clients may still wait on its connections. */
+    long vanishedMs = Long.MIN_VALUE;
+
     /** The duration of the last unavailability that has ended. */
     long unavailableMs;
 

@@ -21,6 +21,8 @@ final class PeerConnection implements Connection.Listener {
     private @Nullable Address connectedAddress;
     private long connectNs;
     private long lastMessageNs;
+    /** Whether the peer's host has accepted the connection, which it also does for a paused process. */
+    private boolean established;
 
     interface Listener {
         /** A new connection accepts messages, though the peer may never answer. */
@@ -32,7 +34,7 @@ final class PeerConnection implements Connection.Listener {
         void onDisconnect();
 
         /** Follows a disconnect that shows that the peer's process has ended, while its host is reachable. */
-        default void onPeerEnd() {}
+        default void onPeerEnd(boolean refused) {}
     }
 
     PeerConnection(LocalNode node, String peerId, Listener listener) {
@@ -45,6 +47,7 @@ final class PeerConnection implements Connection.Listener {
 
     /** Connects or times out; called on every tick. */
     void maintainConnection() {
+        established |= connection != null && connection.getPendingBytes() == 0;
         long silenceMs = getSilenceMs();
         long ageMs = node.getElapsedMs(connectNs);
         Address address = node.findAddress(peerId);
@@ -94,26 +97,28 @@ final class PeerConnection implements Connection.Listener {
 
     @Override
     public void onFrame(ByteBuf frame) {
+        established = true;
         lastMessageNs = node.getNanoTime();
         listener.onMessage(PeerMessage.CODEC.decodeMessage(frame), frame);
     }
 
     @Override
     public void onClose() {
-        boolean answered = lastMessageNs - connectNs > 0;
+        boolean reset = established;
         handleDisconnect();
-        if (answered) {
-            listener.onPeerEnd();
+        if (reset) {
+            listener.onPeerEnd(false);
         }
     }
 
     @Override
     public void onRefusal() {
         handleDisconnect();
-        listener.onPeerEnd();
+        listener.onPeerEnd(true);
     }
 
     private void handleDisconnect() {
+        established = false;
         connection = null;
         listener.onDisconnect();
     }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pings every other log node on each tick, and keeps its newest status. */
@@ -16,7 +15,7 @@ public final class PeerMonitor {
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;
-    private final Consumer<String> endListener;
+    private final BiConsumer<String, Boolean> endListener;
     private final Map<String, Peer> peers = new TreeMap<>();
 
     private final class Peer implements PeerConnection.Listener {
@@ -48,13 +47,14 @@ public final class PeerMonitor {
         public void onDisconnect() {}
 
         @Override
-        public void onPeerEnd() {
-            endListener.accept(id);
+        public void onPeerEnd(boolean refused) {
+            endListener.accept(id, refused);
         }
     }
 
-    /** {@code listener} receives each answer with the id of its sender, and {@code endListener} each peer whose process has ended. */
-    public PeerMonitor(LocalNode node, BiConsumer<String, PeerMessage.Pong> listener, Consumer<String> endListener) {
+    /** {@code listener} receives each answer with the id of its sender, and {@code endListener} each peer whose process has ended, with whether a refused connection showed that. */
+    public PeerMonitor(
+            LocalNode node, BiConsumer<String, PeerMessage.Pong> listener, BiConsumer<String, Boolean> endListener) {
         this.endListener = endListener;
         this.node = node;
         this.listener = listener;

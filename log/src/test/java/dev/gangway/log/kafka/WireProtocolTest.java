@@ -46,6 +46,8 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ordering, waiting, limits and garbage, in the simulation. An exception that escapes the endpoint fails the test. */
 class WireProtocolTest {
@@ -83,6 +85,34 @@ class WireProtocolTest {
                     .isEqualTo(index);
         }
         assertThat(client.takeResponse(MetadataResponseData.class).brokers()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "true, 300"})
+    void delaysMetadataUntilTheFailoverEndsOrForALimitedTime(boolean stillFailingOver, long expectedDelayMs) {
+        RawClient client = connectClient();
+        cluster.failingOver = true;
+        client.sendRequest(
+                new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("events"))),
+                8);
+        simulator.runFor(Duration.ofMillis(500));
+        assertThat(client.getResponseCount()).isZero();
+
+        cluster.failingOver = stillFailingOver;
+        simulator.runFor(Duration.ofMillis(expectedDelayMs));
+        assertThat(client.takeResponse(MetadataResponseData.class).topics()).hasSize(1);
+    }
+
+    @Test
+    void closesClientConnectionsAfterANetworkPartition() {
+        RawClient client = connectClient();
+        simulator.runFor(Duration.ofMillis(100));
+        assertThat(client.isClosed()).isFalse();
+
+        cluster.rejoinListeners.forEach(Runnable::run);
+        simulator.runFor(Duration.ofMillis(100));
+        assertThat(client.isClosed()).isTrue();
     }
 
     @Test

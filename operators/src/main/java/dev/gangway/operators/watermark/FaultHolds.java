@@ -94,6 +94,8 @@ final class FaultHolds {
         } else if (hold.fault == Fault.SILENT_NODE) {
             long expiryMs = timeMs - report.silenceMs() + source.failoverTimeoutMs();
             hold.expiryMs = hold.expiryMs == NEVER ? expiryMs : Math.max(hold.expiryMs, expiryMs);
+        } else if (hold.fault == Fault.OTHER_TOPIC) {
+            hold.expiryMs = hold.faultBeginMs + source.failoverTimeoutMs();
         }
     }
 
@@ -102,7 +104,7 @@ final class FaultHolds {
         return switch (fault) {
             case DELAY, UNAVAILABLE -> Math.min(2 * durationMs, source.retryTimeoutMs());
             case LEADER_CHANGE, REFUSAL, NO_SPACE, SILENT_NODE -> source.retryTimeoutMs();
-            case RECONNECT -> source.reconnectTimeoutMs();
+            case RECONNECT, OTHER_TOPIC -> source.reconnectTimeoutMs();
             case COLD_START -> source.producerTimeoutMs();
         };
     }
@@ -165,7 +167,8 @@ final class FaultHolds {
         if (hold.fault == Fault.COLD_START) {
             return clockMs - source.producerTimeoutMs();
         }
-        return allSteady && !hold.irregularProducers ? clockMs : hold.startMs;
+        // Only a steady producer is fast enough to fill its buffer with the records for another topic.
+        return hold.fault == Fault.OTHER_TOPIC || (allSteady && !hold.irregularProducers) ? clockMs : hold.startMs;
     }
 
     /**

@@ -20,7 +20,17 @@ public final class SourceJobs {
         return createJob(schema, JobSpec.Mode.LIVE, true);
     }
 
+    /** A job whose file has no {@code source.event_time}. */
+    public static JobSpec createAppendTimeJob(@Nullable String schema) {
+        return createJob(schema, JobSpec.Mode.LIVE, true, null);
+    }
+
     public static JobSpec createJob(@Nullable String schema, JobSpec.Mode mode, boolean deduplicate) {
+        return createJob(schema, mode, deduplicate, "time");
+    }
+
+    private static JobSpec createJob(
+            @Nullable String schema, JobSpec.Mode mode, boolean deduplicate, @Nullable String eventTimeField) {
         JobSpec.Format format = schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
         return new JobSpec(
                 "job",
@@ -31,7 +41,7 @@ public final class SourceJobs {
                         "input",
                         format,
                         schema,
-                        "time",
+                        eventTimeField,
                         DISORDER_MS,
                         60_000,
                         2000,

@@ -14,9 +14,13 @@ import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,26 @@ class SourceOperatorTest {
                 .extracting(Result::effectiveTime)
                 .containsExactly(WATERMARK, NOW + 60_000, WATERMARK, WATERMARK, WATERMARK, WATERMARK);
         assertThat(source.getCounts().sumCountsBelow(Watermarks.MAX)).isEqualTo(new RecordCounts(4, 0, 0, 1, 1, 0));
+    }
+
+    @Test
+    void jobWithoutAnEventTimeUsesTheAppendTimeAndWaitsForNoRetry() {
+        String schema = """
+                {"type": "record", "name": "Event", "fields": [{"name": "id", "type": "long"}, {"name": "card", "type": "long"}]}""";
+        FaultReport report = new FaultReport(Set.of(Fault.SILENT_NODE), Set.of(), true, 0, 0);
+        List<LogEvent> events = List.of(new LogEvent(LogEvent.Kind.FAULTS, NOW, NOW - 5000, report.encodeReport()));
+
+        PartitionReader jsonReader =
+                new SourceOperator(SourceJobs.createAppendTimeJob(null), sink).startReader(0, 0, 0);
+        jsonReader.readBatches(createBatch(0, NOW, encodeEvents(0, Long.MAX_VALUE)), events, NOW + 1);
+        PartitionReader avroReader =
+                new SourceOperator(SourceJobs.createAppendTimeJob(schema), sink).startReader(0, 0, 0);
+        avroReader.readBatches(createBatch(0, NOW, List.of(new byte[] {2, 14})), events, NOW + 1);
+
+        assertThat(sink.getClasses()).containsExactly("on_time", "on_time", "on_time");
+        assertThat(sink.results).extracting(Result::effectiveTime).containsOnly(NOW);
+        assertThat(List.of(jsonReader.getWatermark(), avroReader.getWatermark()))
+                .containsOnly(NOW + 1);
     }
 
     @Test

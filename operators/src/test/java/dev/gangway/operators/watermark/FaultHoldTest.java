@@ -228,6 +228,15 @@ class FaultHoldTest extends PartitionDriver {
     }
 
     @Test
+    void faultOfAnotherTopicOnlySuspendsTheTimeoutOfSteadyProducers() {
+        irregularProducers = true;
+        reportOngoingFaults(Fault.OTHER_TOPIC);
+        produceFreshEvents(10_000, 10);
+        assertHeldFor(nowMs, 35_000);
+        assertFollowsClock();
+    }
+
+    @Test
     void emptyTopicLeavesItsFirstProducersProducerTimeout() {
         flags = 0;
         reportOngoingFaults(COLD_START);

@@ -95,6 +95,7 @@ public record JobSpec(
             long startFromMs,
             long retryTimeoutMs,
             long reconnectTimeoutMs) {
+        public static final long DEFAULT_MAX_OUT_OF_ORDERNESS_MS = 500;
         public static final long DEFAULT_RETRY_TIMEOUT_MS = 2_500;
         public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
         public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;

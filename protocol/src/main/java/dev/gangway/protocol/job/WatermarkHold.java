@@ -33,6 +33,7 @@ public record WatermarkHold(
             case NO_SPACE -> "disk space on the log nodes, which refuse producers";
             case SILENT_NODE -> "producers that may still send to a silent log node (failover_timeout)";
             case RECONNECT -> "producers to reconnect after a restart or a partition (reconnect_timeout)";
+            case OTHER_TOPIC -> "producers that a fault of another topic may block (failover_timeout)";
             case COLD_START -> "the topic's first producers (producer_timeout)";
         };
     }

@@ -16,5 +16,7 @@ public enum Fault {
     /** A node that producers need is back from a restart or a network partition. */
     RECONNECT,
     /** The topic has never had a record, so its first producers and the log's code for them are cold. */
-    COLD_START
+    COLD_START,
+    /** Another input topic is unavailable or has a silent node. A producer that writes to both blocks once its buffer is full. */
+    OTHER_TOPIC
 }

@@ -7,8 +7,8 @@ import java.util.Set;
  * What a shard's leader knows about its topic's faults. A report replaces the previous one: a fault that it does not
  * list as ongoing has ended.
  *
- * <p>Stored layout, from the lowest bit: ongoing (8 bits), occurred (8), irregularProducers (1), delayMs (15),
- * silenceMs (31). Longer durations are clamped.
+ * <p>Stored layout, from the lowest bit: ongoing (10 bits), occurred (10), irregularProducers (1), delayMs (15),
+ * silenceMs (27). Longer durations are clamped.
  *
  * @param occurred the faults that ended since the previous report, which may not have listed them
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
@@ -19,10 +19,11 @@ import java.util.Set;
 @SuppressWarnings("EnumOrdinal") // The stored form of a fault is its position.
 public record FaultReport(
         Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
-    private static final int OCCURRED_SHIFT = 8;
-    private static final int IRREGULAR_SHIFT = 16;
-    private static final int DELAY_SHIFT = 17;
-    private static final int SILENCE_SHIFT = 32;
+    private static final int OCCURRED_SHIFT = 10;
+    private static final int IRREGULAR_SHIFT = 20;
+    private static final int DELAY_SHIFT = 21;
+    private static final int SILENCE_SHIFT = 36;
+    private static final long MAX_SILENCE_MS = (1 << 27) - 1;
 
     public boolean containsFault(Fault fault) {
         return ongoing.contains(fault) || occurred.contains(fault);
@@ -33,7 +34,7 @@ public record FaultReport(
                 | encodeFaults(occurred) << OCCURRED_SHIFT
                 | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
                 | Math.min(delayMs, Short.MAX_VALUE) << DELAY_SHIFT
-                | Math.min(silenceMs, Integer.MAX_VALUE) << SILENCE_SHIFT;
+                | Math.min(silenceMs, MAX_SILENCE_MS) << SILENCE_SHIFT;
     }
 
     public static FaultReport decodeReport(long bits) {

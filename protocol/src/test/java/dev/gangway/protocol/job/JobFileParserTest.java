@@ -63,7 +63,7 @@ class JobFileParserTest {
                                 JobSpec.Format.AVRO,
                                 SCHEMA,
                                 "event_time",
-                                50,
+                                500,
                                 60_000,
                                 2000,
                                 75_000,

@@ -40,7 +40,7 @@ public final class JobReader {
                 schema,
                 source.path("event_time").asText(null),
                 source.hasNonNull("event_time")
-                        ? Durations.parseMs(source.path("max_out_of_orderness").asText("50ms"))
+                        ? Durations.parseMs(source.path("max_out_of_orderness").asText("500ms"))
                         : 0,
                 Durations.parseMs(source.path("max_clock_skew").asText("1m")),
                 Durations.parseMs(source.path("producer_timeout").asText("2s")),

@@ -34,7 +34,7 @@ class JobReaderTest {
 
         assertThat(JobReader.readJob(file, "1970-01-01T00:00:01Z"))
                 .isEqualTo(new Job(
-                        new Job.Source("in", null, "at", 50, 60_000, 2000, 75_000, false, 1000),
+                        new Job.Source("in", null, "at", 500, 60_000, 2000, 75_000, false, 1000),
                         null,
                         List.of(),
                         "clicks-exceptions"));
