@@ -34,7 +34,8 @@ class StandbyCopiesTest {
                     "event_time",
                     50,
                     400,
-                    2_000,
+                    // A cold start releases this much input at once, and the short limit is below the smallest epoch.
+                    200,
                     45_000,
                     JobSpec.Mode.LIVE,
                     JobSpec.Source.EARLIEST),
