@@ -92,6 +92,8 @@ final class FaultHolds {
         if (!hold.ongoing) {
             hold.expiryMs = timeMs + computeWaitMs(hold.fault, timeMs - hold.faultBeginMs);
         } else if (hold.fault == Fault.SILENT_NODE) {
+            // The leader may have learned of the silence only after another hold began for it.
+            hold.startMs = Math.min(hold.startMs, timeMs - report.silenceMs());
             long expiryMs = timeMs - report.silenceMs() + source.failoverTimeoutMs();
             hold.expiryMs = hold.expiryMs == NEVER ? expiryMs : Math.max(hold.expiryMs, expiryMs);
         } else if (hold.fault == Fault.OTHER_TOPIC) {

@@ -98,6 +98,15 @@ class FaultHoldTest extends PartitionDriver {
     }
 
     @Test
+    void silenceThatIsReportedLateHoldsFromTheLastAnswer() {
+        reportPastFaults(1000, LEADER_CHANGE);
+        advanceTime(499);
+        reportFaults(1, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, 1500));
+        assertHeldFor(startMs, 43_500);
+        assertFollowsClock();
+    }
+
+    @Test
     void lackOfSpaceHoldsForAsLongAsItLasts() {
         reportOngoingFaults(NO_SPACE);
         advanceTime(3_600_000);
