@@ -80,6 +80,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: GangwayLogDiskFilling
+        expr: 0 < gangway_node_disk_remaining_seconds < 24 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} lasts {{ $value | humanizeDuration }} at the current growth. Then producers are refused."
+      - alert: GangwayLogDiskFull
+        expr: gangway_node_disk_remaining_seconds == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has no space for producers. `gangway cluster status` names their topics."
+      - alert: GangwayLogClockStepped
+        expr: gangway_node_log_clock_error_seconds != 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the log's by {{ $value | humanizeDuration }}."
       - alert: GangwayShardsUnderReplicated
         expr: gangway_under_replicated_shards > 0
         for: 5m

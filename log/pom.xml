@@ -20,6 +20,10 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.gangway</groupId>
       <artifactId>gangway-simulated-runtime</artifactId>
       <scope>test</scope>

@@ -10,6 +10,8 @@ from typing import Any, Optional
 from .job_file import find_fields
 
 COMMAND_TIMEOUT_S = 600
+# The part of a log node's disk that the input retains, and that all outputs together retain.
+DISK_SHARE = 0.3
 
 
 def pin_command(cores: Optional[str], command: list[Any]) -> list[str]:
@@ -39,10 +41,15 @@ class Cluster:
 
     def start_job(self, options: argparse.Namespace, job_file: Path) -> None:
         self.run_command("job", "submit", job_file)
-        if options.topic_retention:
-            job_text = job_file.read_text(encoding="utf-8")
-            for topic in find_fields(job_text, "topic") + find_fields(job_text, "output"):
-                self.run_command("topic", "alter", topic, "--retention", options.topic_retention)
+        if options.recount == "deferred":
+            return
+        job_text = job_file.read_text(encoding="utf-8")
+        time_limit = ["--retention", options.topic_retention] if options.topic_retention else []
+        disk_bytes = min(node["total_disk_bytes"] for node in self.fetch_status()["nodes"] if node["role"] == "log")
+        for topics in (find_fields(job_text, "topic"), find_fields(job_text, "output")):
+            size_limit = int(DISK_SHARE * disk_bytes / len(topics))
+            for topic in topics:
+                self.run_command("topic", "alter", topic, "--retention-bytes", size_limit, *time_limit)
 
     def create_client_arguments(self) -> list[Any]:
         return ["--dir", self.directory]

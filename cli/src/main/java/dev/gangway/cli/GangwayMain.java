@@ -2,14 +2,15 @@ package dev.gangway.cli;
 
 import dev.gangway.cli.chaos.ChaosCommand;
 import dev.gangway.cli.cluster.ClusterCommand;
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.ErrorReporter;
 import dev.gangway.cli.command.Help;
+import dev.gangway.cli.command.NativeLibraries;
 import dev.gangway.cli.demo.DemoCommand;
 import dev.gangway.cli.job.JobCommand;
 import dev.gangway.cli.node.NodeCommand;
 import dev.gangway.cli.tls.TlsCommand;
 import dev.gangway.cli.topic.TopicCommand;
+import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.protocol.job.Durations;
 import dev.gangway.runtime.Address;
 import java.lang.reflect.Method;
@@ -52,6 +53,7 @@ public final class GangwayMain {
     private GangwayMain() {}
 
     public static void main(String[] arguments) {
+        NativeLibraries.selectDirectory();
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 

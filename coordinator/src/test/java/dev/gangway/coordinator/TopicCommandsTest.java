@@ -12,13 +12,16 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.OutputRetention;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,9 +144,117 @@ class TopicCommandsTest {
     }
 
     @Test
+    void newGroupsCommitAtAnyCountAndOnlyTheOldestAreEvicted() {
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 4096, -1, -1, false));
+        int topicId = cluster.logNodes
+                .get("log-0")
+                .getAssignment()
+                .topology()
+                .topics()
+                .get(1)
+                .id();
+        List<ConsumerOffset> offsets = List.of(new ConsumerOffset(topicId, 0, 5, ""));
+        for (int index = 0; index <= 1_100; index++) {
+            commitOffsets("group-" + index, offsets);
+        }
+        assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group-0"))
+                        .offsets())
+                .isEqualTo(offsets);
+
+        String metadata = "x".repeat(ConsumerOffset.MAX_METADATA_LENGTH);
+        List<ConsumerOffset> largeOffsets = IntStream.range(0, (512 << 10) / metadata.length())
+                .mapToObj(partition -> new ConsumerOffset(topicId, partition, 1, metadata))
+                .toList();
+        for (int index = 0; index < 130; index++) {
+            commitOffsets("large-" + index, largeOffsets);
+        }
+        assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group-0"))
+                        .offsets())
+                .isEmpty();
+        assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "large-50"))
+                        .offsets())
+                .isEqualTo(largeOffsets);
+    }
+
+    private void commitOffsets(String group, List<ConsumerOffset> offsets) {
+        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, group, offsets))
+                        .status())
+                .isEqualTo(Reply.Status.OK);
+    }
+
+    @Test
+    void kafkasSizeLimitIsForEachPartitionUntilOneForTheTopicReplacesIt() {
+        sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 8, -1, 1 << 20, false));
+        assertThat(describeTopic("topic"))
+                .extracting(TopicStatus::retentionBytes, TopicStatus::partitionRetentionBytes)
+                .containsExactly(-1L, 1L << 20);
+        cluster.callAdmin(admin -> admin.alterTopic(new AdminRequest.AlterTopic("id", "topic", null, 5L << 30, null)));
+        assertThat(describeTopic("topic"))
+                .extracting(TopicStatus::retentionBytes, TopicStatus::partitionRetentionBytes)
+                .containsExactly(5L << 30, -1L);
+    }
+
+    @Test
+    void jobFileSetsAndUpdatesTheRetentionOfAnOutput() {
+        JobSpec spec = JobSpecs.createSpec("job", 1);
+        String topic = spec.exceptionsTopic();
+        cluster.callAdmin(admin -> admin.submitJob(
+                new AdminRequest.SubmitJob("submit", setRetention(spec, new OutputRetention(topic, 5_000L, 1_000L)))));
+        assertThat(describeTopic(topic))
+                .extracting(TopicStatus::retentionMs, TopicStatus::retentionBytes)
+                .containsExactly(5_000L, 1_000L);
+        cluster.callAdmin(admin -> admin.updateJob(
+                new AdminRequest.UpdateJob("update", setRetention(spec, new OutputRetention(topic, 9_000L, null)))));
+        assertThat(describeTopic(topic))
+                .extracting(TopicStatus::retentionMs, TopicStatus::retentionBytes)
+                .containsExactly(9_000L, 1_000L);
+        cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
+    }
+
+    private static JobSpec setRetention(JobSpec spec, OutputRetention retention) {
+        return new JobSpec(
+                spec.name(),
+                spec.parallelism(),
+                spec.minParallelism(),
+                spec.maxParallelism(),
+                spec.source(),
+                spec.deduplicate(),
+                spec.windows(),
+                spec.exceptionsTopic(),
+                List.of(retention));
+    }
+
+    private TopicStatus describeTopic(String name) {
+        return cluster.callAdmin(admin -> admin.describeTopic(name));
+    }
+
+    @Test
+    void statusSaysHowLongADiskLastsWhoIsRefusedAndWhichClockIsWrong() {
+        int topicId = cluster.logNodes
+                .get("log-0")
+                .getAssignment()
+                .topology()
+                .topics()
+                .get(0)
+                .id();
+        cluster.logNodes.get("log-0").disk = new DiskForecast(3 * 3_600_000L, List.of());
+        cluster.logNodes.get("log-1").disk = new DiskForecast(0L, List.of(topicId));
+        cluster.logNodes.get("log-2").clockErrorMs = -2 * 86_400_000L;
+        cluster.runForMs(1_000);
+        List<NodeStatus> nodes = cluster.callAdmin(AdminService::getClusterStatus).nodes().stream()
+                .filter(node -> node.role() == NodeStatus.NodeRole.LOG)
+                .toList();
+        assertThat(nodes.get(0).diskRemainingMs()).isEqualTo(3 * 3_600_000L);
+        assertThat(cluster.callAdmin(AdminService::getClusterStatus).warnings())
+                .anyMatch(warning -> warning.contains("log-0: its disk lasts 3 h"))
+                .anyMatch(warning -> warning.contains("log-1: its disk has no space for producers of input"))
+                .anyMatch(warning -> warning.contains("log-2: its clock is 2 d behind"));
+    }
+
+    @Test
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
-        cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null));
+        cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0));
         cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, null, List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);

@@ -64,7 +64,7 @@ class ClockAndEventsTest {
 
     @Test
     void retentionRemovesEventsWithTheirSegment() {
-        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.DISK_SHARE);
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.UNLIMITED);
         cluster.produceBatches(0, 40);
         assertThat(poller.pollEvents(100)).extracting(LogEvent::kind).contains(LogEvent.Kind.FAULTS);
 

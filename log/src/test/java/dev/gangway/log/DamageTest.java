@@ -9,6 +9,7 @@ import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import io.netty.buffer.Unpooled;
@@ -380,6 +381,7 @@ class DamageTest {
         cluster.getCoordinator().setRetention(Duration.ofDays(1), 30_000);
         produceBatches(150);
         produceBatches(20);
+        cluster.getCoordinator().setRetention(Duration.ofDays(1), TopicInfo.UNLIMITED);
         getDisk("log0").failNextSync("shards/1/.*/log");
         List<ProduceResult> results = new ArrayList<>();
         appendBatch(results, 170);

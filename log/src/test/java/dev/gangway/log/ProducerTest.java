@@ -57,10 +57,13 @@ class ProducerTest {
 
     @Test
     void acceptsNextBatchOfExpiredProducerAfterRestart() {
-        cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.DISK_SHARE);
+        cluster.getCoordinator().setRetention(Duration.ofDays(30), TopicInfo.UNLIMITED);
         produceBatch(0, 0, 3);
+        // The cluster is down for eight days.
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).setClockOffset(Duration.ofDays(8)));
-        cluster.runForMs(3_000);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+        cluster.awaitHealthy();
         cluster.produceBatch(2, 0, TestBatches.createBatch(6, 0, 0, 1, 0, 0, 0));
         cluster.produceBatches(0, 40);
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());

@@ -3,8 +3,6 @@ package dev.gangway.log;
 import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.log.fixture.FakeCoordinator;
-import dev.gangway.log.fixture.JobWorkload;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService.Status;
@@ -29,7 +27,7 @@ class RetentionTest {
     void deletesByTimeButNotWhatJobPins() {
         LogCluster cluster = new LogCluster(5);
         cluster.getCoordinator().setPins(createPin(100));
-        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.DISK_SHARE);
+        cluster.getCoordinator().setRetention(Duration.ofSeconds(5), TopicInfo.UNLIMITED);
         cluster.produceBatches(0, 200);
         cluster.runForMs(2_000);
         assertThat(getStartOffset(cluster)).isZero();
@@ -88,7 +86,7 @@ class RetentionTest {
         cluster.getHost("log2").killProcess();
         cluster.produceBatches(0, 400);
         cluster.runForMs(3_000);
-        assertThat(cluster.getCoordinator().findReport("log0", 1).sizeBytes()).isBetween(40_000L, 51_000L);
+        assertThat(cluster.getCoordinator().findReport("log0", 1).sizeBytes()).isBetween(100_000L, 125_000L);
 
         cluster.getHost("log2").restartProcess();
         cluster.awaitHealthy();
@@ -99,30 +97,6 @@ class RetentionTest {
                 .isEqualTo(values)
                 .startsWith(getStartOffset(cluster))
                 .endsWith(419L);
-    }
-
-    @Test
-    void refusesProducersWhilePinnedInputExceedsItsShareAndKeepsCommitting() {
-        LogCluster cluster = new LogCluster(7, 3, config -> config.withDiskLimitBytes(1 << 20));
-        cluster.getCoordinator().setPins(createPin(0), FakeCoordinator.createChangelogPin(0));
-        long batchCount = 0;
-        while (cluster.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 2_000))
-                        .status()
-                != Status.NO_SPACE) {
-            assertThat(++batchCount).isLessThan(400);
-        }
-        assertThat(batchCount).isGreaterThan(200);
-
-        JobWorkload job = new JobWorkload(cluster);
-        cluster.runForMs(1_000);
-        job.stop();
-        job.verifyLog();
-        assertThat(job.getCommittedCount()).isGreaterThan(10);
-        assertThat(getStartOffset(cluster)).isZero();
-
-        cluster.getCoordinator().setPins(createPin(batchCount));
-        cluster.runForMs(1_000);
-        cluster.produceBatches(0, 1);
     }
 
     @Test

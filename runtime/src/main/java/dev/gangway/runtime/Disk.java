@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,5 +76,19 @@ public interface Disk {
         void onData(ByteBuf data);
 
         void onError(IOException error);
+
+        static ReadCallback createCallback(Consumer<ByteBuf> dataCallback, Consumer<IOException> errorCallback) {
+            return new ReadCallback() {
+                @Override
+                public void onData(ByteBuf data) {
+                    dataCallback.accept(data);
+                }
+
+                @Override
+                public void onError(IOException error) {
+                    errorCallback.accept(error);
+                }
+            };
+        }
     }
 }

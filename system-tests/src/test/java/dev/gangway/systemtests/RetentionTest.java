@@ -12,24 +12,33 @@ import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Retention of ids and of topics, on a log node with a small disk. */
+/** Retention of ids and of topics, on a log node with a small disk. As with {@code noexec}, no library loads from the temporary directory. */
 class RetentionTest {
     private static final long DISK_LIMIT_BYTES = 16 << 20;
 
     @RegisterExtension
-    static final TestCluster cluster = new TestCluster("--workers=1 --slots=8 --log-nodes=1 --coordinators=1"
-            + " --epoch-interval-ms=50 --log-disk-limit=" + (DISK_LIMIT_BYTES >> 20) + "m");
+    static final TestCluster cluster = new TestCluster(
+            "--workers=1 --slots=8 --log-nodes=1 --coordinators=1" + " --epoch-interval-ms=50 --log-disk-limit="
+                    + (DISK_LIMIT_BYTES >> 20) + "m --jvm-option=-Djava.io.tmpdir=/dev/null");
 
     @Test
     void memoryAndDiskLevelOff() throws Exception {
@@ -38,7 +47,11 @@ class RetentionTest {
         int eventsPerPeriod = 30_000;
         TestJob job = createJobWithShortWindows("steady")
                 .setField("/deduplicate/retention", retentionMs + "ms")
+                .setField("/deduplicate/output_retention_bytes", "1MiB")
+                .setField("/windows/0/output_retention_bytes", "256KiB")
+                .setField("/windows/1/output_retention_bytes", "256KiB")
                 .submitJob();
+        cluster.runSuccessfully("topic alter --retention-bytes=1MiB", job.getTopic(INPUT));
         Event original = new Event(-1, 1, Event.getUpcomingTimeMs());
         job.sendEvents(original, new Event(-1, 1, original.eventTimeMs() + retentionMs));
         job.waitForCommit(original.eventTimeMs() + retentionMs);
@@ -124,6 +137,58 @@ class RetentionTest {
         assertThat(cluster.getClients().sumEndOffsets(job.getTopic(UNIQUE))
                         + status.at("/metrics/expired_count").asLong())
                 .isEqualTo(cluster.getClients().sumEndOffsets(job.getTopic(INPUT)));
+    }
+
+    @Test
+    void expiredUniqueRowsLeaveTheDiskWhileTheOtherOutputsStay() throws Exception {
+        TestJob job = createJobWithShortWindows("erased").submitJob();
+        Event event = new Event(7, 1, Event.getUpcomingTimeMs());
+        job.sendEvents(event);
+        job.waitForCommit(event.eventTimeMs() + 1);
+        job.suspendJob();
+        cluster.runSuccessfully("job cancel", job.getName());
+        cluster.runSuccessfully("topic delete", job.getTopic(INPUT));
+        assertThat(isStored(event.encodeAvro())).isTrue();
+
+        cluster.runSuccessfully("topic alter --retention=1s", job.getTopic(UNIQUE));
+
+        Waiting.waitUntil(() -> isStored(event.encodeAvro()), stored -> !stored);
+        assertThat(cluster.getClients().sumStartOffsets(job.getTopic(UNIQUE))).isOne();
+        assertThat(job.readCountRows(TestJob.CARD_COUNTS)).hasSize(1);
+    }
+
+    private static boolean isStored(byte[] value) throws IOException {
+        Path dataDirectory = Path.of(cluster.queryJson("cluster status").findParents("role").stream()
+                .filter(node -> node.path("role").asText().equals("log"))
+                .findFirst()
+                .orElseThrow()
+                .path("data_dir")
+                .asText());
+        String text = new String(value, StandardCharsets.ISO_8859_1);
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (NoSuchFileException | UncheckedIOException e) {
+            // A file was deleted during the walk.
+            return isStored(value);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd", "snappy"})
+    void compressedInputNeedsNoTemporaryDirectory(String codec) throws Exception {
+        TestJob job = createJobWithShortWindows(codec).submitJob();
+        Event event = new Event(1, 1, Event.getUpcomingTimeMs());
+        try (var producer = cluster.getClients().createProducer(Map.of("compression.type", codec))) {
+            producer.send(new ProducerRecord<>(job.getTopic(INPUT), event.encodeAvro()))
+                    .get();
+        }
+        job.waitForCommit();
+        assertEveryEventIsEmitted(job);
     }
 
     /** Frees the disk for the next test. */

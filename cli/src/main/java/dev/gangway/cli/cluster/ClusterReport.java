@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.protocol.job.Durations;
 import dev.gangway.runtime.Address;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +74,7 @@ public record ClusterReport(
     }
 
     String formatDetails() {
-        Table nodeTable = new Table("ID", "ROLE", "STATE", "PID", "ADDRESS", "USED SLOTS", "DETAIL");
+        Table nodeTable = new Table("ID", "ROLE", "STATE", "PID", "ADDRESS", "USED SLOTS", "DISK LASTS", "DETAIL");
         mergeNodes().forEach(node -> node.addRowTo(nodeTable));
         StringBuilder text = new StringBuilder(formatSummary() + "\n\n" + nodeTable);
         if (status != null) {
@@ -114,6 +115,7 @@ public record ClusterReport(
             String state = isStopped()
                     ? "STOPPED"
                     : status == null ? "UNKNOWN" : status.state().name();
+            Long diskRemainingMs = status == null ? null : status.diskRemainingMs();
             String host = status == null ? null : status.host();
             table.addRow(
                     id,
@@ -124,6 +126,7 @@ public record ClusterReport(
                     status == null || role != NodeRole.WORKER
                             ? null
                             : status.usedSlotCount() + "/" + status.slotCount(),
+                    diskRemainingMs == null ? null : Durations.formatApproximately(diskRemainingMs),
                     status == null ? null : status.detail());
         }
     }

@@ -1,8 +1,8 @@
 package dev.gangway.cli.cluster;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.node.NodeConfig;
+import dev.gangway.protocol.job.ByteSize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

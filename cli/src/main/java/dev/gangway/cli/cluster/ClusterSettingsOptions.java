@@ -2,8 +2,8 @@ package dev.gangway.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.job.ByteSize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

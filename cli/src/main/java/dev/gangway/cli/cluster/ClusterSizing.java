@@ -1,7 +1,7 @@
 package dev.gangway.cli.cluster;
 
-import static dev.gangway.cli.command.ByteSize.GIB;
-import static dev.gangway.cli.command.ByteSize.MIB;
+import static dev.gangway.protocol.job.ByteSize.GIB;
+import static dev.gangway.protocol.job.ByteSize.MIB;
 
 import dev.gangway.cli.node.WarmUpThread;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;

@@ -1,6 +1,7 @@
 package dev.gangway.cli.demo;
 
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
+import static java.util.Objects.requireNonNull;
 
 import dev.gangway.cli.cluster.ClusterSettings;
 import dev.gangway.cli.cluster.Installation;
@@ -11,6 +12,8 @@ import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobFileException;
 import dev.gangway.protocol.job.JobFileParser;
 import java.io.IOException;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * its processes and deletes its files.
  */
 public final class VerifiedRun implements AutoCloseable {
+    /** The size retention of each of the five topics, so that a long run does not fill the disk. */
+    private static final double DISK_SHARE_PER_TOPIC = 0.12;
+
     private static final int PARALLELISM = 4;
     public static final int JOB_SLOT_COUNT = 4 * PARALLELISM;
 
@@ -92,8 +98,10 @@ public final class VerifiedRun implements AutoCloseable {
         cluster.startCluster();
         printStep(
                 "Web page: http://%s/", cluster.getLayout().listAdminAddresses().get(0));
+        long retentionBytes = (long) (DISK_SHARE_PER_TOPIC
+                * (double) requireNonNull(settings.logDiskLimit()).bytes());
         client.createTopic(new AdminRequest.CreateTopic(
-                createRequestId(), ExampleJob.INPUT_TOPIC, partitionCount, null, null, null));
+                createRequestId(), ExampleJob.INPUT_TOPIC, partitionCount, null, retentionBytes, null));
         Path jobFile = ExampleJob.writeJobFile(directory, PARALLELISM);
         if (maxOutOfOrdernessMs != null) {
             Files.writeString(
@@ -104,6 +112,12 @@ public final class VerifiedRun implements AutoCloseable {
         }
         JobStatus job =
                 client.submitJob(new AdminRequest.SubmitJob(createRequestId(), JobFileParser.parseJobFile(jobFile)));
+        for (TopicStatus topic : client.listTopics()) {
+            if (topic.kind() == TopicKind.OUTPUT) {
+                client.alterTopic(
+                        new AdminRequest.AlterTopic(createRequestId(), topic.name(), null, retentionBytes, null));
+            }
+        }
         printStep(
                 "Job %s runs %d tasks: deduplicate, then count per card and merchant", job.name(), job.runningTasks());
 

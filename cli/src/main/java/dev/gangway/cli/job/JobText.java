@@ -1,9 +1,9 @@
 package dev.gangway.cli.job;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;

@@ -3,8 +3,8 @@ package dev.gangway.cli.node;
 import static dev.gangway.cli.node.NodeConfig.addPortOffset;
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.command.NativeLibraries;
 import dev.gangway.coordinator.Coordinator;
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.coordinator.consensus.ConsensusConfig;
@@ -14,6 +14,7 @@ import dev.gangway.coordinator.http.AdminHttpServer;
 import dev.gangway.log.LogNode;
 import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.kafka.KafkaEndpoint;
+import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.memory.HeapPrefaulter;
@@ -25,10 +26,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Connects one node's components to real threads, sockets and files. They run until the process ends. */
 public final class NodeAssembly {
@@ -56,6 +59,12 @@ public final class NodeAssembly {
         this.config = config;
         this.baseDirectory = baseDirectory;
         this.credentials = credentials;
+        if (!NativeLibraries.selectDirectory(
+                baseDirectory.resolve(Objects.requireNonNullElse(config.dataDir(), "")), baseDirectory)) {
+            LoggerFactory.getLogger(NodeAssembly.class)
+                    .error(
+                            "No writable directory allows execution, so zstd and snappy are unavailable; set java.io.tmpdir to one");
+        }
         runtime = new NettyRuntime(credentials);
     }
 

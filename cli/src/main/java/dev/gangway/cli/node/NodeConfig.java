@@ -1,8 +1,8 @@
 package dev.gangway.cli.node;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static dev.gangway.cli.command.Help.EXAMPLE;
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
 import dev.gangway.cli.cluster.ClusterTarget;
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Output;
 import dev.gangway.protocol.admin.AdminClient;
@@ -12,6 +11,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.ByteSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public final class TopicCommand {
         @Option(
                 names = "--retention-bytes",
                 paramLabel = "SIZE",
-                description = "Keep this much of the whole topic (at first its share of the disk).")
+                description = "Keep this much of the whole topic (at first no limit).")
         private @Nullable ByteSize size;
 
         @Nullable

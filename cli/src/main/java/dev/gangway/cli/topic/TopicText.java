@@ -1,10 +1,10 @@
 package dev.gangway.cli.topic;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.ByteSize;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -51,8 +51,12 @@ final class TopicText {
                 .toString()
                 .substring("PT".length())
                 .toLowerCase(Locale.ROOT);
-        return topic.retentionBytes() == TopicInfo.DISK_SHARE
-                ? time
-                : time + " or " + ByteSize.formatBytes(topic.retentionBytes());
+        return time
+                + formatLimit(topic.retentionBytes(), "")
+                + formatLimit(topic.partitionRetentionBytes(), " per partition");
+    }
+
+    private static String formatLimit(long bytes, String suffix) {
+        return bytes == TopicInfo.UNLIMITED ? "" : " or " + ByteSize.formatBytes(bytes) + suffix;
     }
 }

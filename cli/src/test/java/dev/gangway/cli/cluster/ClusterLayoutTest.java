@@ -1,6 +1,6 @@
 package dev.gangway.cli.cluster;
 
-import static dev.gangway.cli.command.ByteSize.GIB;
+import static dev.gangway.protocol.job.ByteSize.GIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.cli.node.NodeConfig;

@@ -16,8 +16,8 @@ class DrainMonitorTest {
             LOG         | DRAINED | it leads shard 1 | it leads shard 1; the drain continues
             """)
     void timeoutNamesItsReason(NodeStatus.NodeRole role, NodeStatus.State state, String detail, String expectedReason) {
-        NodeStatus status =
-                new NodeStatus("node", role, "host", state, true, false, false, detail, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        NodeStatus status = new NodeStatus(
+                "node", role, "host", state, true, false, false, detail, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0);
         assertThat(DrainMonitor.explainTimeout(status)).contains(expectedReason).doesNotContain("null");
     }
 }

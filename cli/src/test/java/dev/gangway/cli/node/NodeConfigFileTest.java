@@ -3,8 +3,8 @@ package dev.gangway.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.cli.command.ByteSize;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;

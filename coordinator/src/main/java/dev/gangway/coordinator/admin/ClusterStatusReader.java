@@ -99,6 +99,8 @@ final class ClusterStatusReader {
                             + " or run `cluster force-recovery --accept-data-loss`");
         }
         for (LogSession node : membership.getLogNodes()) {
+            LogNodeWarnings.listWarnings(metadata, node.getHeartbeat())
+                    .forEach(warning -> warnings.add("log node " + node.getNodeId() + ": " + warning));
             List<Integer> unknownIds = node.getRegistration().storedShardIds().stream()
                     .filter(shardId -> metadata.findShard(shardId) == null
                             && !metadata.getLossRecords().getDeletions().includesCopy(shardId, node.getNodeId()))
@@ -129,6 +131,7 @@ final class ClusterStatusReader {
                 info.partitionCount(),
                 info.retentionMs(),
                 info.retentionBytes(),
+                info.partitionRetentionBytes(),
                 writer == null ? null : writer.spec().name(),
                 metadata.getJobs().stream()
                         .filter(job ->
@@ -198,6 +201,8 @@ final class ClusterStatusReader {
                 0,
                 0,
                 0,
+                0,
+                null,
                 0);
     }
 
@@ -224,7 +229,9 @@ final class ClusterStatusReader {
                 0,
                 0,
                 0,
-                session == null ? 0 : session.getClockOffsetMs());
+                session == null ? 0 : session.getClockOffsetMs(),
+                null,
+                0);
     }
 
     private NodeStatus describeLogNode(LogNodeRecord node) {
@@ -255,7 +262,9 @@ final class ClusterStatusReader {
                         .count(),
                 session == null ? 0 : session.getHeartbeat().freeDiskBytes(),
                 session == null ? 0 : session.getHeartbeat().totalDiskBytes(),
-                session == null ? 0 : session.getClockOffsetMs());
+                session == null ? 0 : session.getClockOffsetMs(),
+                session == null ? null : session.getHeartbeat().disk().remainingMs(),
+                session == null ? 0 : session.getHeartbeat().clockErrorMs());
     }
 
     private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {

@@ -18,6 +18,7 @@ import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.JobState;
@@ -72,6 +73,7 @@ final class JobOperations {
             }
             throw e;
         }
+        TopicOperations.applyOutputRetentions(transaction, spec);
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
         transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
         transaction.addChange(new Change.FenceJob(jobId, null));
@@ -85,6 +87,7 @@ final class JobOperations {
         Job job = requireUnendedJob(metadata, update.name());
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
         if (spec.equals(job.spec())) {
+            TopicOperations.applyOutputRetentions(transaction, update);
             return;
         }
         if (!Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
@@ -94,6 +97,7 @@ final class JobOperations {
             }
         }
         JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);
+        TopicOperations.applyOutputRetentions(transaction, update);
         if (job.needsSlots()) {
             requireCompleteMembership();
             requireSlotsForUpdate(metadata, job, spec);

@@ -44,7 +44,8 @@ final class JobUpdates {
                 old.source(),
                 old.deduplicate(),
                 mergeWindows(job, update.windows()),
-                old.exceptionsTopic());
+                old.exceptionsTopic(),
+                old.outputRetentions());
     }
 
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {

@@ -81,6 +81,17 @@ final class MetricsPage {
         } else {
             metrics.addGauge("node_disk_free_bytes", "Free space on the data disk", labels, node.freeDiskBytes());
             metrics.addGauge("node_disk_size_bytes", "Size of the data disk", labels, node.totalDiskBytes());
+            Long remainingMs = node.diskRemainingMs();
+            metrics.addGauge(
+                    "node_disk_remaining_seconds",
+                    "Time until the disk has no space for some topic, at the recent growth",
+                    labels,
+                    remainingMs == null ? Double.POSITIVE_INFINITY : remainingMs / 1e3);
+            metrics.addGauge(
+                    "node_log_clock_error_seconds",
+                    "The node's wall clock minus the log's clock",
+                    labels,
+                    node.logClockErrorMs() / 1e3);
         }
     }
 

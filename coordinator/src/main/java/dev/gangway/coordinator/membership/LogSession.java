@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
@@ -14,7 +15,8 @@ public final class LogSession extends Session {
 
     private final NodeMessage.RegisterLogNode registration;
     private final Map<Integer, ShardReport> reports = new HashMap<>();
-    private NodeMessage.LogHeartbeat heartbeat = new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of());
+    private NodeMessage.LogHeartbeat heartbeat =
+            new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0);
     private final DelayHistory writeDelays = new DelayHistory();
     private final DelayHistory diskDelays = new DelayHistory();
     private long lastHeartbeatMs;

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.metadata;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
@@ -29,6 +30,9 @@ final class MetadataUpgrade {
                         .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS);
             }
             JobUpgrade.convertJobs(record);
+            record.findParents("retentionBytes")
+                    .forEach(topic -> ((ObjectNode) topic).put("partitionRetentionBytes", TopicInfo.UNLIMITED));
+            record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putArray("outputRetentions"));
             for (JsonNode shard : record.findParents("foundingIncarnations")) {
                 ((ObjectNode) shard).put("replicaSetVersion", 0).putArray("learners");
                 ((ObjectNode) shard).set("targetReplicas", shard.get("replicas"));

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.GroupOffsets;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -14,24 +15,22 @@ import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers the requests that log nodes forward for Kafka clients: topic changes and consumer groups. Every successful
  * answer, that of a read too, follows a commit, so a deposed leader gives none.
  */
 public final class KafkaRequestHandler {
-    private static final int MAX_GROUP_COUNT = 1000;
-
-    private static final long MAX_OFFSET_BYTES = 32 << 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRequestHandler.class);
+    private static final long MAX_OFFSET_BYTES = 64 << 20;
+    private static final int BYTES_PER_GROUP = 512;
     private static final int BYTES_PER_OFFSET = 48;
-    /** At a limit, groups that have not committed for this long are evicted. */
-    private static final long GROUP_RETENTION_MS = TimeUnit.DAYS.toMillis(7);
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -91,8 +90,9 @@ public final class KafkaRequestHandler {
                         request.name(),
                         request.partitionCount(),
                         request.retentionMs() < 0 ? null : request.retentionMs(),
-                        request.retentionBytes() < 0 ? null : request.retentionBytes(),
-                        null));
+                        null,
+                        null),
+                request.retentionBytes() <= 0 ? null : request.retentionBytes());
         return request.validateOnly() ? List.of() : transaction.getChanges();
     }
 
@@ -122,43 +122,49 @@ public final class KafkaRequestHandler {
         List<Change> changes = new ArrayList<>();
         GroupOffsets current = store.getProposed().findConsumerGroup(update.name());
         if (current == null || estimateBytes(current.mergeOffsets(update)) > estimateBytes(current)) {
-            changes.addAll(expireGroups(update, current == null));
+            changes.addAll(evictGroups(current == null ? update : current.mergeOffsets(update)));
         }
         changes.add(new Change.CommitOffsets(update));
         return changes;
     }
 
-    /** Returns the deletions that keep the offsets within their limits. */
-    private List<Change> expireGroups(GroupOffsets update, boolean newGroup) {
-        Collection<GroupOffsets> groups = store.getProposed().getConsumerGroups();
-        int groupCount = groups.size() + (newGroup ? 1 : 0);
-        long byteCount = estimateBytes(update)
-                + groups.stream().mapToLong(KafkaRequestHandler::estimateBytes).sum();
-        Iterator<GroupOffsets> expired = groups.stream()
-                .filter(group -> update.commitTimeMs() - group.commitTimeMs() > GROUP_RETENTION_MS
-                        && !group.name().equals(update.name()))
-                .sorted(Comparator.comparingLong(GroupOffsets::commitTimeMs))
+    /** Returns the deletions that make space for {@code committing}: first of groups without members, oldest first. */
+    private List<Change> evictGroups(GroupOffsets committing) {
+        Metadata metadata = store.getProposed();
+        List<GroupOffsets> others = metadata.getConsumerGroups().stream()
+                .filter(group -> !group.name().equals(committing.name()))
+                .toList();
+        long byteCount = estimateBytes(committing)
+                + others.stream().mapToLong(KafkaRequestHandler::estimateBytes).sum();
+        if (byteCount <= MAX_OFFSET_BYTES) {
+            return List.of();
+        } else if (estimateBytes(committing) > MAX_OFFSET_BYTES / 2) {
+            throw new AdminException(
+                    Kind.INVALID, "the offsets of one group are limited to " + MAX_OFFSET_BYTES / 2 + " bytes");
+        }
+        Iterator<GroupOffsets> candidates = others.stream()
+                .sorted(Comparator.comparing((GroupOffsets group) -> metadata.findGroupMembership(group.name()) != null)
+                        .thenComparingLong(GroupOffsets::commitTimeMs))
                 .iterator();
         List<Change> deletions = new ArrayList<>();
-        while (groupCount > MAX_GROUP_COUNT || byteCount > MAX_OFFSET_BYTES) {
-            if (!expired.hasNext()) {
-                throw new AdminException(
-                        Kind.INVALID,
-                        "consumer offsets are limited to " + MAX_GROUP_COUNT + " groups and " + MAX_OFFSET_BYTES
-                                + " bytes");
-            }
-            GroupOffsets group = expired.next();
+        while (byteCount > MAX_OFFSET_BYTES) {
+            GroupOffsets group = candidates.next();
+            LOGGER.warn(
+                    "Evicting the offsets of group={}, since all groups' offsets exceed {} bytes",
+                    group.name(),
+                    MAX_OFFSET_BYTES);
             deletions.add(new Change.DeleteConsumerGroup(group.name()));
-            groupCount--;
             byteCount -= estimateBytes(group);
         }
         return deletions;
     }
 
     private static long estimateBytes(GroupOffsets group) {
-        return group.offsets().stream()
-                .mapToLong(offset -> BYTES_PER_OFFSET + offset.metadata().length())
-                .sum();
+        return BYTES_PER_GROUP
+                + group.offsets().stream()
+                        .mapToLong(
+                                offset -> BYTES_PER_OFFSET + offset.metadata().length())
+                        .sum();
     }
 
     private void validateOffset(ConsumerOffset offset) {

@@ -15,8 +15,10 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
+import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import java.util.Objects;
 import org.apache.avro.AvroRuntimeException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,11 @@ public final class TopicOperations {
     private TopicOperations() {}
 
     public static void createInputTopic(Transaction transaction, AdminRequest.CreateTopic request) {
+        createInputTopic(transaction, request, null);
+    }
+
+    static void createInputTopic(
+            Transaction transaction, AdminRequest.CreateTopic request, @Nullable Long partitionRetentionBytes) {
         String name = request.name();
         if (name == null || !JobSpecValidator.isValidTopicName(name)) {
             throw new AdminException(Kind.INVALID, "a topic name has 1 to 249 letters, digits, '.', '_' and '-'");
@@ -42,7 +49,13 @@ public final class TopicOperations {
         }
         List<Integer> shardIds = ShardPlacer.createInputShards(transaction, request.partitionCount());
         int topicId = addTopic(transaction, name, TopicKind.INPUT, request.partitionCount(), shardIds, 0, null);
-        changeSettings(transaction, topicId, request.retentionMs(), request.retentionBytes(), request.schema());
+        changeSettings(
+                transaction,
+                topicId,
+                request.retentionMs(),
+                request.retentionBytes(),
+                partitionRetentionBytes,
+                request.schema());
     }
 
     /** Adds a topic with the default retention on existing shards, and returns its id. */
@@ -60,7 +73,7 @@ public final class TopicOperations {
         }
         int topicId = transaction.getMetadata().getNextTopicId();
         TopicInfo info = new TopicInfo(
-                topicId, name, kind, partitionCount, shardIds, Topic.DEFAULT_RETENTION_MS, TopicInfo.DISK_SHARE);
+                topicId, name, kind, partitionCount, shardIds, Topic.DEFAULT_RETENTION_MS, TopicInfo.UNLIMITED);
         transaction.addChange(new Change.PutTopic(new Topic(info, jobId, schema)));
         return topicId;
     }
@@ -68,7 +81,17 @@ public final class TopicOperations {
     public static void alterTopic(Transaction transaction, AdminRequest.AlterTopic request) {
         int topicId =
                 requireTopic(transaction.getMetadata(), request.name()).info().id();
-        changeSettings(transaction, topicId, request.retentionMs(), request.retentionBytes(), request.schema());
+        changeSettings(transaction, topicId, request.retentionMs(), request.retentionBytes(), null, request.schema());
+    }
+
+    /** Applies what the job file sets to the output topics, which must exist. */
+    public static void applyOutputRetentions(Transaction transaction, JobSpec spec) {
+        for (OutputRetention retention : spec.outputRetentions()) {
+            alterTopic(
+                    transaction,
+                    new AdminRequest.AlterTopic(
+                            "", retention.topic(), retention.retentionMs(), retention.retentionBytes(), null));
+        }
     }
 
     public static void deleteTopic(Transaction transaction, String name) {
@@ -102,6 +125,7 @@ public final class TopicOperations {
             int topicId,
             @Nullable Long retentionMs,
             @Nullable Long retentionBytes,
+            @Nullable Long partitionRetentionBytes,
             @Nullable TopicSchema schema) {
         Topic topic = transaction.getMetadata().getTopic(topicId);
         TopicInfo old = topic.info();
@@ -109,7 +133,7 @@ public final class TopicOperations {
             throw new AdminException(
                     Kind.INVALID, "retention_ms=" + retentionMs + " must be from 1 to " + Watermarks.MAX);
         }
-        if (retentionBytes != null && retentionBytes < 1 && retentionBytes != TopicInfo.DISK_SHARE) {
+        if (retentionBytes != null && retentionBytes < 1 && retentionBytes != TopicInfo.UNLIMITED) {
             throw new AdminException(Kind.INVALID, "retention_bytes=" + retentionBytes + " must be positive or -1");
         }
         if (schema != null) {
@@ -122,7 +146,11 @@ public final class TopicOperations {
                 old.partitionCount(),
                 old.shardIds(),
                 retentionMs == null ? old.retentionMs() : retentionMs,
-                retentionBytes == null ? old.retentionBytes() : retentionBytes);
+                retentionBytes == null ? old.retentionBytes() : retentionBytes,
+                // A new limit for the whole topic replaces the one for each partition.
+                Objects.requireNonNullElse(
+                        partitionRetentionBytes,
+                        retentionBytes == null ? old.partitionRetentionBytes() : TopicInfo.UNLIMITED));
         transaction.addChange(
                 new Change.PutTopic(new Topic(info, topic.jobId(), schema == null ? topic.schema() : schema)));
     }

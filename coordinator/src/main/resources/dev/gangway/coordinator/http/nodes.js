@@ -46,6 +46,7 @@ function createServerRow(node) {
     createStateText(node),
     node.role === 'log' ? `leads ${node.led_shard_count} of ${node.replica_count}` : node.leader ? 'active' : 'standby',
     isLiveLogNode ? formatBytes(node.free_disk_bytes) : '',
+    node.disk_remaining_ms == null ? '' : formatDuration(node.disk_remaining_ms),
     isLiveLogNode ? formatDuration(node.clock_offset_ms) : '',
     node.detail ?? '',
   ];
@@ -59,8 +60,9 @@ function renderServers(cluster) {
   if (cluster.unavailable_shard_count > 0) {
     heading.append(createText('legend bad', `${cluster.unavailable_shard_count} unavailable`));
   }
-  replaceContent('servers', heading, createTable(
-    ['Node', 'State', 'Role', 'Free disk', 'Clock offset', 'Detail'],
+  const warnings = cluster.warnings.map(warning => createElement('p', {}, createText('warning', warning)));
+  replaceContent('servers', heading, ...warnings, createTable(
+    ['Node', 'State', 'Role', 'Free disk', 'Disk lasts', 'Clock offset', 'Detail'],
     cluster.nodes.filter(node => node.role !== 'worker').map(createServerRow)));
 }
 

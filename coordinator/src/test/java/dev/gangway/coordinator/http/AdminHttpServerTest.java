@@ -97,6 +97,7 @@ class AdminHttpServerTest {
         assertThat(metrics.lines())
                 .contains(
                         "gangway_coordinator_leader{node=\"coordinator-0\"} 1.0",
+                        "gangway_node_disk_remaining_seconds{node=\"log-0\",role=\"log\"} 172800.0",
                         "gangway_node_up{node=\"worker-37\",role=\"worker\"} 0.0",
                         "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0",
                         "gangway_job_watermark_hold_start_time_seconds{cause=\"backlog\",job_name=\"card-velocity\"} 1.80000000005E9",

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     record Call(String methodName, Object argument) {}
 
-    static final TopicStatus TOPIC = new TopicStatus("topic", TopicKind.INPUT, 4, 1000, -1, null, List.of(), List.of());
+    static final TopicStatus TOPIC =
+            new TopicStatus("topic", TopicKind.INPUT, 4, 1000, -1, -1, null, List.of(), List.of());
     static final TopicSchema SCHEMA = new TopicSchema(JobSpec.Format.JSON, null);
     static final NodeStatus NODE = StatusFixtures.createCluster().nodes().get(0);
 

@@ -83,7 +83,9 @@ final class StatusFixtures {
                 3,
                 40 * GIB,
                 100 * GIB,
-                2);
+                2,
+                role == NodeStatus.NodeRole.LOG ? Long.valueOf(172_800_000) : null,
+                0);
     }
 
     /** The counters grow with {@code elapsedS}. */

@@ -60,6 +60,23 @@ record BatchRun(int slot, long[] fields, int batchCount) {
         return BinarySearch.findFirstIndex(Math.max(0, high - step + 1), high, index -> isReached(query, index));
     }
 
+    /** The index of the first batch that starts at or after {@code position} or ends after {@code offset}. */
+    int findFirstIndex(long position, long offset) {
+        return BinarySearch.findFirstIndex(
+                0,
+                batchCount,
+                index -> fields[index * FIELD_COUNT] >= position || fields[index * FIELD_COUNT + 2] > offset);
+    }
+
+    /** For each index up to the batch count, the bytes of the batches from there on. */
+    long[] sumLaterBytes() {
+        long[] sums = new long[batchCount + 1];
+        for (int index = batchCount - 1; index >= 0; index--) {
+            sums[index] = sums[index + 1] + (fields[index * FIELD_COUNT + 1] >>> Integer.SIZE);
+        }
+        return sums;
+    }
+
     private boolean isReached(BatchQuery query, int index) {
         return query.isReached(fields[index * FIELD_COUNT + 2], fields[index * FIELD_COUNT + 3]);
     }

@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
  * @param indexPosition the base of the first segment whose index is retained
  * @param dataPosition the first byte that this index refers to. It is earlier if a batch was decided in a later segment
  *     than the one that stores it
- * @param bounds the bounds of the removed batches
+ * @param bounds the bounds of the removed batches, which may lie inside the retained segments
  */
 public record LogStart(long indexPosition, long dataPosition, PartitionBounds bounds) {
     static LogStart createInitial() {

@@ -49,6 +49,10 @@ public final class PartitionTable {
         return slot == null ? NO_SLOT : slot;
     }
 
+    public int getSlotCount() {
+        return keys.length;
+    }
+
     /** The offset that the partition's next batch gets. */
     public long getNextOffset(int slot) {
         return slot < nextOffsets.length ? nextOffsets[slot] : 0;

@@ -16,6 +16,7 @@ public final class ShardIndex {
     private final NavigableMap<Long, List<LogEvent>> eventsByTimeMs = new TreeMap<>();
     private final NavigableMap<Long, SegmentIndex> gapsByBase = new TreeMap<>();
     private LogStart logStart = LogStart.createInitial();
+    private PartitionBounds removedBounds = new PartitionBounds();
     private long batchCount;
     private long clockMs;
     private long fence;
@@ -39,16 +40,23 @@ public final class ShardIndex {
         }
     }
 
+    /** Keeps every segment whose file stays, so that its expired records can be erased. */
     private void removeTrimmedSegments() {
         int trimCount = findSegmentIndex(logStart.indexPosition());
+        while (trimCount > 0
+                && !segments.get(trimCount - 1).isGap()
+                && segments.get(trimCount - 1).getEndPosition() > logStart.dataPosition()) {
+            trimCount--;
+        }
         if (trimCount > 0) {
+            removedBounds = segments.get(trimCount - 1).getEndBounds();
             eventsByTimeMs
                     .headMap(segments.get(trimCount - 1).getEndClockMs(), true)
                     .clear();
             segments.subList(0, trimCount).clear();
         }
-        gapsByBase.headMap(logStart.indexPosition()).clear();
         SegmentIndex first = segments.get(0);
+        gapsByBase.headMap(first.getBasePosition(), true).clear();
         if (first.isGap()) {
             segments.set(0, createGap(logStart.indexPosition(), logStart.dataPosition(), first.getNextStart()));
         }
@@ -166,6 +174,13 @@ public final class ShardIndex {
 
     public List<SegmentIndex> getSegments() {
         return Collections.unmodifiableList(segments);
+    }
+
+    /** The bounds before a segment. For the first one they are empty until this replica has removed a segment. */
+    PartitionBounds getStartBounds(int segmentIndex) {
+        return segmentIndex == 0
+                ? removedBounds
+                : segments.get(segmentIndex - 1).getEndBounds();
     }
 
     /** Exists once an entry is committed. */

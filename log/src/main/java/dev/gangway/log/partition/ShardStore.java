@@ -246,6 +246,18 @@ public final class ShardStore {
         return commitPosition;
     }
 
+    /** Whether the index has the newest segment and the newest log start. */
+    public boolean isIndexCurrent() {
+        return !index.getSegments().isEmpty()
+                && state.getLogStart().equals(index.getLogStart())
+                && log.findSegmentBase(log.getEndPosition())
+                        == index.getOpenSegment().getBasePosition();
+    }
+
+    public ShardFiles getFiles() {
+        return files;
+    }
+
     public ShardLog getLog() {
         return log;
     }

@@ -46,7 +46,8 @@ public final class StoredBatchReader {
 
     /** Finds the first batch with a timestamp of at least {@code timestampMs}; the list is empty if there is none. */
     public void findFirstBatch(int slot, long timestampMs, Consumer<@Nullable List<StoredBatch>> callback) {
-        findBatches(BatchQuery.afterTimestamp(slot, Math.max(timestampMs, Long.MIN_VALUE + 1) - 1, 0), callback);
+        long afterTimestampMs = Math.max(timestampMs, Long.MIN_VALUE + 1) - 1;
+        findBatches(new BatchQuery(slot, index.getStartOffset(slot), afterTimestampMs, Long.MAX_VALUE, 0), callback);
     }
 
     private void findBatches(BatchQuery query, Consumer<@Nullable List<StoredBatch>> callback) {

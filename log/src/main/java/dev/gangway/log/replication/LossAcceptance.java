@@ -1,11 +1,13 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.log.partition.LogStart;
+import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.SegmentIndex;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.storage.EntryType;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,12 +37,11 @@ final class LossAcceptance {
                         failure.position(),
                         leader.getShard().id(),
                         first.getBasePosition());
+                PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
+                PartitionBounds lostBounds = segments.get(index - 1).getEndBounds();
+                IntStream.range(0, lostBounds.getSlotCount()).forEach(slot -> bounds.raiseTo(slot, lostBounds));
                 ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
-                new LogStart(
-                                first.getBasePosition(),
-                                first.getDataPosition(),
-                                segments.get(index - 1).getEndBounds())
-                        .writeTo(entry);
+                new LogStart(first.getBasePosition(), first.getDataPosition(), bounds).writeTo(entry);
                 leader.appendEntry(entry);
                 return;
             }

@@ -66,7 +66,7 @@ public sealed interface PeerMessage {
     record Ping(long sentNs, NodeReport.@Nullable Refusal refusal) implements PeerMessage {}
 
     /** A node's status. */
-    record Pong(long pingSentNs, long wallClockMs, NodeReport report, SpaceReport space) implements PeerMessage {}
+    record Pong(long pingSentNs, ClockReport clock, NodeReport report, SpaceReport space) implements PeerMessage {}
 
     /** Takes ownership of {@code payload}. */
     static ByteBuf encodeFrame(PeerMessage message, ByteBufAllocator allocator, ByteBuf payload) {

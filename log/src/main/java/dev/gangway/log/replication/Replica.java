@@ -405,7 +405,8 @@ public final class Replica implements ShardLog.Listener {
     }
 
     public long getSizeBytes() {
-        return store == null ? files.getSizeBytes() : store.getLog().getSizeBytes();
+        return Math.max(
+                0, (store == null ? files.getSizeBytes() : store.getLog().getSizeBytes()) - files.getSavedBytes());
     }
 
     /** The bytes of retained, committed entries that the replica lacks. It votes and acknowledges without them. */

@@ -1,87 +1,120 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.replication.Replica;
 import dev.gangway.log.replication.SpaceReport;
+import dev.gangway.protocol.cluster.DiskForecast;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Disk;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * Divides the node's disk between the kinds of shards. Input and output are trimmed to their shares. Changelogs use
- * what their jobs pin. Producers are refused while there is still space for jobs to commit, which is what frees space.
+ * Decides which input topics the node's disk has space for. It deletes nothing.
+ *
+ * <p>A topic's claim is its own bytes, those of the jobs that read it, and what these jobs will write for the input
+ * that they have not processed yet. Its producers are refused while its claim exceeds {@link #CLAIM_PER_FREE_BYTE} times
+ * the unclaimed space. So the largest topic is refused first, and leaves space for the others. Jobs are never refused.
  */
 final class DiskBudget {
-    private static final double INPUT_SHARE = 0.4;
-    private static final double OUTPUT_SHARE = 0.25;
-    private static final double MAX_PINNED_INPUT_SHARE = 0.5;
-    private static final double MAX_TOTAL_SHARE = 0.9;
+    private static final int CLAIM_PER_FREE_BYTE = 8;
+    private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 2;
     private static final double RESERVE_SHARE = 0.05;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
-    private static final long MIN_DISK_BYTES = 64 << 20;
 
     private final Disk disk;
     private final long limitBytes;
+    private final GrowthRate growth = new GrowthRate();
 
-    /** Never decreases, even at a restart, so another program that fills the disk causes refusals, not deletions. */
+    /** The most space that was ever available, so that the reserve does not shrink as another program fills the disk. */
     private long diskBytes;
 
-    private SpaceReport report = new SpaceReport(Long.MAX_VALUE, Long.MAX_VALUE, false);
+    private Map<Integer, Integer> inputTopicIdByShardId = Map.of();
+    private List<Integer> inputTopicIds = List.of();
+    private SpaceReport report = new SpaceReport(List.of(), List.of());
+    private DiskForecast forecast = DiskForecast.NONE;
 
     DiskBudget(Disk disk, long limitBytes) {
         this.disk = disk;
         this.limitBytes = limitBytes;
     }
 
-    void updateUsage(Collection<Replica> replicas) {
-        long usedBytes = replicas.stream().mapToLong(Replica::getSizeBytes).sum();
-        diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
-        long capacityBytes = getCapacityBytes();
-        long[] inputSizes = getSortedSizes(replicas, TopicKind.INPUT);
-        boolean full = Arrays.stream(inputSizes).sum() > MAX_PINNED_INPUT_SHARE * capacityBytes
-                || usedBytes > MAX_TOTAL_SHARE * capacityBytes
-                || disk.getFreeBytes() <= Math.min(MAX_RESERVE_BYTES, (long) (RESERVE_SHARE * capacityBytes));
-        // Changelogs above their share reduce the others, or the total would stay at the limit for good.
-        long changelogBytes =
-                Arrays.stream(getSortedSizes(replicas, TopicKind.CHANGELOG)).sum();
-        double remainingBytes = Math.max(0, (MAX_TOTAL_SHARE - RESERVE_SHARE) * capacityBytes - changelogBytes);
-        double baseBytes = Math.min((double) capacityBytes, remainingBytes / (INPUT_SHARE + OUTPUT_SHARE));
-        report = !hasEverHadSpace()
-                ? new SpaceReport(Long.MAX_VALUE, Long.MAX_VALUE, true)
-                : new SpaceReport(
-                        findShardLimit(inputSizes, (long) (INPUT_SHARE * baseBytes)),
-                        findShardLimit(getSortedSizes(replicas, TopicKind.OUTPUT), (long) (OUTPUT_SHARE * baseBytes)),
-                        full);
-    }
-
-    /** A disk that was full from the start says nothing about its capacity, so nothing is deleted to fit it. */
-    private boolean hasEverHadSpace() {
-        return diskBytes >= Math.min(MIN_DISK_BYTES, disk.getTotalBytes() / 100);
-    }
-
-    private static long[] getSortedSizes(Collection<Replica> replicas, TopicKind kind) {
-        return replicas.stream()
-                .filter(replica -> replica.getShard().kind() == kind)
-                .mapToLong(Replica::getSizeBytes)
-                .sorted()
-                .toArray();
-    }
-
-    /** Max-min fairness: shards below an equal part keep their size, and the larger ones divide the rest. */
-    private static long findShardLimit(long[] sortedSizes, long shareBytes) {
-        long remainingBytes = shareBytes;
-        for (int index = 0; index < sortedSizes.length - 1; index++) {
-            long equalPartBytes = remainingBytes / (sortedSizes.length - index);
-            if (sortedSizes[index] > equalPartBytes) {
-                return equalPartBytes;
+    /** The pins of one job name its input topic and its changelogs, and thus the id that its shards carry. */
+    void applyAssignment(LogTopology topology, List<RetentionPin> pins) {
+        Map<Integer, TopicInfo> topicsById =
+                topology.topics().stream().collect(Collectors.toMap(TopicInfo::id, topic -> topic));
+        Map<Integer, Long> jobIdByShardId =
+                topology.shards().stream().collect(Collectors.toMap(ShardInfo::id, ShardInfo::jobId));
+        Map<String, Integer> inputTopicIdByJobName = new HashMap<>();
+        Map<Long, String> jobNamesById = new HashMap<>();
+        for (RetentionPin pin : pins) {
+            TopicInfo topic = topicsById.get(pin.topicId());
+            if (topic != null && topic.kind() == TopicKind.INPUT) {
+                inputTopicIdByJobName.put(pin.jobName(), topic.id());
+            } else if (topic != null) {
+                jobNamesById.put(jobIdByShardId.get(topic.shardIds().get(0)), pin.jobName());
             }
-            remainingBytes -= sortedSizes[index];
         }
-        return remainingBytes;
+        Map<Integer, Integer> topicIds = new HashMap<>();
+        jobIdByShardId.forEach((shardId, jobId) ->
+                topicIds.compute(shardId, (key, absent) -> inputTopicIdByJobName.get(jobNamesById.get(jobId))));
+        List<TopicInfo> inputTopics = topology.topics().stream()
+                .filter(topic -> topic.kind() == TopicKind.INPUT)
+                .toList();
+        inputTopics.forEach(topic -> topic.shardIds().forEach(shardId -> topicIds.put(shardId, topic.id())));
+        inputTopicIdByShardId = topicIds;
+        inputTopicIds = inputTopics.stream().map(TopicInfo::id).toList();
+    }
+
+    void updateUsage(Collection<Shard> shards, long nowNs) {
+        Map<Integer, Long> claimsByTopicId = new HashMap<>();
+        long usedBytes = 0;
+        long promisedBytes = 0;
+        for (Shard shard : shards) {
+            long sizeBytes = shard.getReplica().getSizeBytes();
+            long outputBytes =
+                    OUTPUT_BYTES_PER_INPUT_BYTE * shard.getRetention().getUnprocessedBytes();
+            usedBytes += sizeBytes;
+            promisedBytes += outputBytes;
+            Integer topicId = inputTopicIdByShardId.get(shard.getInfo().id());
+            if (topicId != null) {
+                claimsByTopicId.merge(topicId, sizeBytes + outputBytes, Long::sum);
+            }
+        }
+        diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
+        long reserveBytes = Math.min(MAX_RESERVE_BYTES, (long) (RESERVE_SHARE * getCapacityBytes()));
+        long unclaimedBytes = getFreeBytes(usedBytes) - reserveBytes - promisedBytes;
+        List<Integer> refusedTopicIds = inputTopicIds.stream()
+                .filter(topicId -> claimsByTopicId.getOrDefault(topicId, 0L) / CLAIM_PER_FREE_BYTE >= unclaimedBytes)
+                .toList();
+        report = new SpaceReport(
+                refusedTopicIds,
+                shards.stream()
+                        .flatMap(shard -> shard.getRetention().getTopicSizes().stream())
+                        .toList());
+        growth.addSample(nowNs, usedBytes + promisedBytes);
+        // Each byte that the largest topic adds also raises the space that it must leave.
+        long largestClaimBytes = claimsByTopicId.values().stream().reduce(0L, Math::max);
+        double remainingBytes = Math.max(
+                0,
+                (CLAIM_PER_FREE_BYTE * (double) unclaimedBytes - (double) largestClaimBytes)
+                        / (CLAIM_PER_FREE_BYTE + 1));
+        forecast = new DiskForecast(
+                refusedTopicIds.isEmpty() ? growth.estimateDurationMs(remainingBytes) : Long.valueOf(0),
+                refusedTopicIds);
     }
 
     SpaceReport getReport() {
         return report;
+    }
+
+    DiskForecast getForecast() {
+        return forecast;
     }
 
     long getCapacityBytes() {

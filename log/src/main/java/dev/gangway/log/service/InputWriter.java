@@ -37,7 +37,7 @@ final class InputWriter {
     private final ShardState state;
     private final int topicId;
     private final UnknownProducers unknownProducers;
-    private final MedianClock clock;
+    private final LogClock clock;
     private final FaultReporter faults;
     private final ProducerMonitor producers;
 

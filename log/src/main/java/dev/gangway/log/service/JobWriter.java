@@ -26,9 +26,9 @@ final class JobWriter {
 
     private final Leader leader;
     private final ShardState state;
-    private final MedianClock clock;
+    private final LogClock clock;
 
-    JobWriter(Leader leader, MedianClock clock) {
+    JobWriter(Leader leader, LogClock clock) {
         this.leader = leader;
         this.clock = clock;
         state = leader.getStore().getState();

@@ -74,7 +74,11 @@ final class LocalPartitionService implements PartitionService {
         Shard shard = shards.findShard(shardId);
         Leader leader = shard == null ? null : shard.getServingLeader();
         InputWriter writer = shard == null ? null : shard.getInputWriter();
-        if (shard == null || leader == null || writer == null || !leader.hasCapacity()) {
+        if (shard == null
+                || leader == null
+                || writer == null
+                || !leader.hasCapacity()
+                || !shard.admitTimestamp(batches.get(0).data())) {
             refuseBatches(topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
             refuseBatches(topicId, batches, Status.NO_SPACE);

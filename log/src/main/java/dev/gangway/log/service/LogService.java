@@ -60,6 +60,7 @@ public final class LogService implements CoordinatorSession.Listener {
         metadataStore.loadMetadata();
         NodeMetadata metadata = metadataStore.getMetadata();
         services.budget().restoreDiskBytes(metadata == null ? disk.getFreeBytes() : metadata.diskBytes());
+        services.clock().loadSteps();
         shards.scanDisk();
         node.getEnvironment()
                 .network()
@@ -180,6 +181,8 @@ public final class LogService implements CoordinatorSession.Listener {
                         .filter(this::mayNeedConsent)
                         .map(report -> shards.findInputEnd(report.shardId()))
                         .filter(Objects::nonNull)
-                        .toList()));
+                        .toList(),
+                services.budget().getForecast(),
+                services.clock().getWallClockErrorMs()));
     }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The median of the log nodes' wall clocks, so that one wrong clock does not move the log's clock.
+ * The median of the log nodes' clocks, so that one wrong clock does not move the log's clock.
  *
  * <p>A ping bounds a peer's clock to an interval as wide as the round trip. If this node's clock lies in the interval,
  * the peer votes for it, so agreeing clocks give exactly the local time. Otherwise the peer votes for the previous
@@ -23,6 +23,7 @@ final class MedianClock {
     private static final long SAMPLE_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
+    private final SteadyClock localClock;
     private final Map<String, Sample> sampleByPeer = new TreeMap<>();
     private @Nullable Sample previousMedian;
     private @Nullable Sample coordinatorSample;
@@ -46,7 +47,8 @@ final class MedianClock {
         }
     }
 
-    MedianClock(EventLoop loop) {
+    MedianClock(EventLoop loop, SteadyClock localClock) {
+        this.localClock = localClock;
         this.loop = loop;
     }
 
@@ -93,7 +95,7 @@ final class MedianClock {
     /** May decrease; the shard's writer keeps the maximum. */
     long getTimeMs() {
         long nowNs = loop.getNanoTime();
-        long localMs = loop.getCurrentTimeMs();
+        long localMs = localClock.getTimeMs(nowNs);
         if (singleNode) {
             return localMs;
         }

@@ -7,22 +7,33 @@ import dev.gangway.log.replication.PeerMonitor;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.runtime.Disk;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
-/** What all shards of a node share. */
-record NodeServices(LocalNode node, MedianClock clock, FaultDetector faults, DiskBudget budget, PeerMonitor peers) {
+/**
+ * What all shards of a node share.
+ *
+ * @param erasurePermit lets one shard at a time rewrite a segment
+ */
+record NodeServices(
+        LocalNode node,
+        LogClock clock,
+        FaultDetector faults,
+        DiskBudget budget,
+        PeerMonitor peers,
+        Semaphore erasurePermit) {
     static NodeServices createServices(LocalNode node, Disk disk, long diskLimitBytes) {
-        MedianClock clock = new MedianClock(node.getLoop());
+        LogClock clock = new LogClock(node, disk);
         FaultDetector faults = new FaultDetector(node);
         PeerMonitor peers = new PeerMonitor(
                 node,
                 (peerId, pong) -> {
-                    clock.addSample(peerId, pong.pingSentNs(), pong.wallClockMs());
+                    clock.addReport(peerId, pong.pingSentNs(), pong.clock());
                     faults.addReport(peerId, pong.pingSentNs(), pong.report());
                 },
                 faults::recordPeerEnd);
-        return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers);
+        return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
     }
 
     /** Tells every leader of the topic at once, since their watermarks are about to pass the refused records. */
@@ -32,15 +43,32 @@ record NodeServices(LocalNode node, MedianClock clock, FaultDetector faults, Dis
         }
     }
 
-    /** The space reports of the replicas that answer. */
-    List<SpaceReport> collectSpace(ShardInfo shard) {
-        List<SpaceReport> reports = new ArrayList<>();
+    /** Whether a majority of the replicas has space for the topic. Replicas that do not answer cause no refusal. */
+    boolean hasSpace(ShardInfo shard, int topicId) {
+        int refusingCount = 0;
+        int acceptingCount = 0;
         for (String replicaId : shard.replicas()) {
             SpaceReport report = replicaId.equals(node.getId()) ? budget.getReport() : peers.findSpace(replicaId);
-            if (report != null) {
-                reports.add(report);
+            if (report != null && report.refusedTopicIds().contains(topicId)) {
+                refusingCount++;
+            } else if (report != null) {
+                acceptingCount++;
             }
         }
-        return reports;
+        return refusingCount == 0 || acceptingCount >= shard.countMajority();
+    }
+
+    /** The sizes of a topic in its other shards, as far as their leaders answer. */
+    long[] findOtherShardSizes(int topicId, int shardId) {
+        return node.getTopology().nodes().stream()
+                .map(info -> info.id().equals(node.getId()) ? budget.getReport() : peers.findSpace(info.id()))
+                .filter(Objects::nonNull)
+                .flatMap(report -> report.topicSizes().stream())
+                .filter(size -> size.topicId() == topicId && size.shardId() != shardId)
+                .collect(Collectors.toMap(SpaceReport.TopicSize::shardId, SpaceReport.TopicSize::sizeBytes, Math::min))
+                .values()
+                .stream()
+                .mapToLong(Long::longValue)
+                .toArray();
     }
 }

@@ -1,124 +1,127 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.partition.LogStart;
-import dev.gangway.log.partition.PartitionBounds;
 import dev.gangway.log.partition.PartitionTable;
-import dev.gangway.log.partition.SegmentIndex;
-import dev.gangway.log.partition.ShardIndex;
-import dev.gangway.log.partition.ShardStore;
-import dev.gangway.log.replication.Leader;
-import dev.gangway.log.storage.EntryType;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
-import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/**
- * Decides when a shard's leader starts a segment and trims the log. Topics that share a shard get the longest of their
- * retention times, and the sum of their sizes.
- */
-final class RetentionPolicy {
+/** What the retention settings of a shard's topics, and the pins of jobs, mean for its partitions and segments. */
+record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> pins) {
     private static final int MIN_SEGMENTS_PER_LIMIT = 8;
+    private static final int MIN_SEGMENTS_PER_DISK = 64;
     private static final long MIN_SEGMENT_BYTES = 64 << 10;
     private static final long MIN_SEGMENT_MS = 1_000;
     private static final long MAX_SEGMENT_MS = TimeUnit.HOURS.toMillis(1);
     private static final long CHANGELOG_SEGMENT_MS = TimeUnit.MINUTES.toMillis(1);
+    private static final long MIN_ERASE_DELAY_MS = 5_000;
+    private static final long MAX_ERASE_DELAY_MS = TimeUnit.MINUTES.toMillis(5);
 
-    private final ShardInfo shard;
-    private final Map<Integer, TopicInfo> topicsById = new TreeMap<>();
-    private final List<RetentionPin> pins;
-    private final long retentionMs;
-    private final long retentionBytes;
-
-    RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPin> allPins) {
-        this.shard = shard;
-        topics.forEach(topic -> topicsById.put(topic.id(), topic));
-        pins = allPins.stream()
-                .filter(pin -> topicsById.containsKey(pin.topicId()))
-                .toList();
-        retentionMs = topics.stream().mapToLong(TopicInfo::retentionMs).max().orElse(0);
-        retentionBytes = topics.stream().anyMatch(topic -> topic.retentionBytes() == TopicInfo.DISK_SHARE)
-                ? Long.MAX_VALUE
-                : (long) topics.stream()
-                        .mapToDouble(topic -> (double) topic.retentionBytes()
-                                / topic.shardIds().size())
-                        .sum();
+    RetentionPolicy {
+        Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
+        pins = pins.stream().filter(pin -> topicIds.contains(pin.topicId())).toList();
     }
 
-    /** The segment size at which deleting one segment frees only a small part of the shard's limit. */
-    long limitSegmentBytes(long configuredBytes, long diskLimitBytes) {
-        long limitBytes =
-                shard.kind() == TopicKind.CHANGELOG ? diskLimitBytes : Math.min(retentionBytes, diskLimitBytes);
-        return Math.min(configuredBytes, Math.max(MIN_SEGMENT_BYTES, limitBytes / MIN_SEGMENTS_PER_LIMIT));
+    /** The slots of those partitions of {@code topic} that have had a batch. */
+    static int[] findSlots(TopicInfo topic, PartitionTable partitions) {
+        return IntStream.range(0, topic.partitionCount())
+                .map(partition -> partitions.findSlot(topic.id(), partition))
+                .filter(slot -> slot != PartitionTable.NO_SLOT)
+                .toArray();
     }
 
-    /** Appends at most one entry, and none while the previous one is uncommitted. */
-    void enforceRetention(Leader leader, long nowMs, long diskLimitBytes) {
-        ShardStore store = leader.getStore();
-        ShardIndex index = store.getIndex();
-        long endPosition = store.getLog().getEndPosition();
-        if (store.getState().getLogStart().indexPosition()
-                        != index.getLogStart().indexPosition()
-                || store.getLog().findSegmentBase(endPosition)
-                        != index.getOpenSegment().getBasePosition()) {
-            return;
-        }
-        List<SegmentIndex> segments = index.getSegments();
-        int trimCount = 0;
-        while (trimCount < segments.size() - 1
-                && isExpired(segments.get(trimCount), endPosition, nowMs, diskLimitBytes)
-                && !isPinned(store.getState().getPartitions(), segments, trimCount)) {
-            trimCount++;
-        }
-        if (trimCount > 0) {
-            SegmentIndex first = segments.get(trimCount);
-            ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
-            new LogStart(
-                            first.getBasePosition(),
-                            first.getDataPosition(),
-                            segments.get(trimCount - 1).getEndBounds())
-                    .writeTo(entry);
-            leader.appendEntry(entry);
-        } else if (index.getOpenSegment().getFirstBatchClockMs() <= nowMs - getSegmentMs()) {
-            leader.rollSegment();
-        }
+    /** By slot, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
+    long[] findPinnedOffsets(PartitionTable partitions) {
+        long[] offsets = new long[partitions.getSlotCount()];
+        Arrays.fill(offsets, Long.MAX_VALUE);
+        forEachPinnedSlot(
+                partitions,
+                (pin, partition, slot) -> offsets[slot] = Math.min(
+                        offsets[slot], partition < pin.offsets().length ? Math.max(0, pin.offsets()[partition]) : 0));
+        return offsets;
     }
 
-    private long getSegmentMs() {
-        return shard.kind() == TopicKind.CHANGELOG
-                ? CHANGELOG_SEGMENT_MS
-                : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, retentionMs / MIN_SEGMENTS_PER_LIMIT));
+    /** By slot of a changelog, the timestamp above which a job needs the batches, or {@link Long#MAX_VALUE}. */
+    long[] findPinnedTimestamps(PartitionTable partitions) {
+        long[] timestampsMs = new long[partitions.getSlotCount()];
+        Arrays.fill(timestampsMs, Long.MAX_VALUE);
+        forEachPinnedSlot(
+                partitions,
+                (pin, partition, slot) -> timestampsMs[slot] = Math.min(timestampsMs[slot], pin.afterTimestampMs()));
+        return timestampsMs;
     }
 
-    private boolean isExpired(SegmentIndex segment, long endPosition, long nowMs, long diskLimitBytes) {
-        return shard.kind() == TopicKind.CHANGELOG
-                || nowMs - segment.getEndClockMs() > retentionMs
-                || endPosition - segment.getBasePosition() > Math.min(retentionBytes, diskLimitBytes);
+    private interface PinVisitor {
+        void visitSlot(RetentionPin pin, int partition, int slot);
     }
 
-    /** A pinned input batch also keeps the segment before its own, whose log events a replay may need. */
-    private boolean isPinned(PartitionTable partitions, List<SegmentIndex> segments, int segmentIndex) {
-        boolean changelog = shard.kind() == TopicKind.CHANGELOG;
-        PartitionBounds bounds =
-                segments.get(changelog ? segmentIndex : segmentIndex + 1).getEndBounds();
-        for (RetentionPin pin : pins) {
-            TopicInfo topic = Objects.requireNonNull(topicsById.get(pin.topicId()));
-            for (int partition = 0; partition < topic.partitionCount(); partition++) {
-                int slot = partitions.findSlot(topic.id(), partition);
-                long neededOffset = partition < pin.offsets().length ? pin.offsets()[partition] : 0;
-                if (changelog
-                        ? bounds.getMaxTimestampMs(slot) > pin.afterTimestampMs()
-                        : bounds.getEndOffset(slot) > Math.max(0, neededOffset)) {
-                    return true;
+    private void forEachPinnedSlot(PartitionTable partitions, PinVisitor visitor) {
+        for (TopicInfo topic : topics) {
+            for (RetentionPin pin : pins) {
+                for (int partition = 0;
+                        pin.topicId() == topic.id() && partition < topic.partitionCount();
+                        partition++) {
+                    int slot = partitions.findSlot(topic.id(), partition);
+                    if (slot != PartitionTable.NO_SLOT) {
+                        visitor.visitSlot(pin, partition, slot);
+                    }
                 }
             }
         }
-        return false;
+    }
+
+    /**
+     * By slot, how long an expired record waits before it is erased. Most segments expire whole in that time, which
+     * saves the rewrite.
+     */
+    long[] findEraseDelaysMs(PartitionTable partitions) {
+        long[] delaysMs = new long[partitions.getSlotCount()];
+        Arrays.fill(delaysMs, MIN_ERASE_DELAY_MS);
+        for (TopicInfo topic : topics) {
+            long delayMs =
+                    getSizeLimitBytes(topic) == Long.MAX_VALUE ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
+            for (int slot : findSlots(topic, partitions)) {
+                delaysMs[slot] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
+            }
+        }
+        return delaysMs;
+    }
+
+    /** The segment size at which one segment is a small part of the topics' size limits and of the disk. */
+    long limitSegmentBytes(long configuredBytes, long capacityBytes) {
+        long limitBytes = (long)
+                topics.stream().mapToDouble(RetentionPolicy::getSizeLimitBytes).sum();
+        return Math.min(
+                configuredBytes,
+                Math.max(
+                        MIN_SEGMENT_BYTES,
+                        Math.min(limitBytes / MIN_SEGMENTS_PER_LIMIT, capacityBytes / MIN_SEGMENTS_PER_DISK)));
+    }
+
+    /** About the most that {@code topic} retains in one shard. */
+    private static long getSizeLimitBytes(TopicInfo topic) {
+        double topicBytes = Math.min(
+                topic.retentionBytes() == TopicInfo.UNLIMITED ? Double.MAX_VALUE : (double) topic.retentionBytes(),
+                topic.partitionRetentionBytes() == TopicInfo.UNLIMITED
+                        ? Double.MAX_VALUE
+                        : (double) topic.partitionRetentionBytes() * topic.partitionCount());
+        return (long) (topicBytes / topic.shardIds().size());
+    }
+
+    /** How long after its first batch a segment is sealed. */
+    long getSegmentMs() {
+        return shard.kind() == TopicKind.CHANGELOG
+                ? CHANGELOG_SEGMENT_MS
+                : Math.min(MAX_SEGMENT_MS, Math.max(MIN_SEGMENT_MS, getLongestRetentionMs() / MIN_SEGMENTS_PER_LIMIT));
+    }
+
+    long getLongestRetentionMs() {
+        return topics.stream().mapToLong(TopicInfo::retentionMs).max().orElse(0);
     }
 }

@@ -4,13 +4,14 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.ReadOffset;
 import dev.gangway.log.replication.Replica;
-import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.protocol.cluster.JobFence;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,16 +21,14 @@ import org.jspecify.annotations.Nullable;
  * One shard on this node: its replica, its topics, and the writer that exists while this node is the elected leader.
  */
 final class Shard {
-    private static final long RETENTION_INTERVAL_MS = 200;
     private static final long MAX_AVAILABLE_STALL_MS = 1_000;
 
     private final NodeServices services;
     private final Replica replica;
-    private final long configuredSegmentBytes;
     private final Consumer<Shard> changeListener;
     private final WaitingRequests waitingRequests;
     private List<TopicInfo> topics = List.of();
-    private RetentionPolicy retention;
+    private final ShardRetention retention;
     private @Nullable JobFence jobFence;
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
@@ -40,7 +39,6 @@ final class Shard {
 
     private boolean hasSpace = true;
     private long notifiedBatchCount = -1;
-    private long retentionNs;
 
     /** {@code changeListener} runs after each commit as leader, and after each change of role. */
     Shard(
@@ -52,16 +50,14 @@ final class Shard {
             Consumer<Shard> changeListener) {
         this.services = services;
         this.changeListener = changeListener;
-        configuredSegmentBytes = segmentBytes;
         waitingRequests = new WaitingRequests(services.node());
-        retention = new RetentionPolicy(info, List.of(), List.of());
-        retentionNs = services.node().getNanoTime();
         replica = new Replica(services.node(), info, files, segmentBytes, healthy, this::handleChange);
+        retention = new ShardRetention(services, replica, segmentBytes);
     }
 
     void applyAssignment(ShardInfo info, List<TopicInfo> shardTopics, List<RetentionPin> pins) {
         topics = shardTopics;
-        retention = new RetentionPolicy(info, shardTopics, pins);
+        retention.setPolicy(new RetentionPolicy(info, shardTopics, pins));
         updateSpace();
         replica.setReadOffsets(listReadOffsets(pins));
         replica.applyAssignment(info);
@@ -122,31 +118,23 @@ final class Shard {
         if (inputWriter != null) {
             inputWriter.handleTick();
         }
-        Leader leader = getServingLeader();
-        if (leader != null && services.node().getElapsedMs(retentionNs) >= RETENTION_INTERVAL_MS) {
-            retentionNs = services.node().getNanoTime();
-            retention.enforceRetention(leader, services.clock().getTimeMs(), updateSpace());
-        } else if (inputWriter != null) {
-            updateSpace();
-        }
+        retention.handleTick(getServingLeader());
+        updateSpace();
     }
 
-    /** Returns the size limit that a majority can hold. One replica with a full disk must not trim all three. */
-    private long updateSpace() {
-        List<SpaceReport> reports = services.collectSpace(getInfo());
-        long fullCount = reports.stream().filter(SpaceReport::full).count();
-        hasSpace = fullCount == 0 || reports.size() - fullCount >= getInfo().countMajority();
-        long limitBytes = reports.stream()
-                .mapToLong(
-                        getInfo().kind() == TopicKind.INPUT
-                                ? SpaceReport::inputShardLimitBytes
-                                : SpaceReport::outputShardLimitBytes)
-                .sorted()
-                .skip((getInfo().replicas().size() - 1) / 2)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
-        replica.setSegmentBytes(retention.limitSegmentBytes(configuredSegmentBytes, limitBytes));
-        return limitBytes;
+    private void updateSpace() {
+        hasSpace = getInfo().kind() != TopicKind.INPUT
+                || topics.isEmpty()
+                || services.hasSpace(getInfo(), topics.get(0).id());
+    }
+
+    /** See {@link LogClock#admitTimestamp}. */
+    boolean admitTimestamp(ByteBuf batch) {
+        return services.clock().admitTimestamp(batch.getLong(batch.readerIndex() + RecordBatches.MAX_TIMESTAMP_OFFSET));
+    }
+
+    ShardRetention getRetention() {
+        return retention;
     }
 
     /** Whether the visible batches or the serving leadership have changed since the last call. */
@@ -193,7 +181,7 @@ final class Shard {
         return false;
     }
 
-    /** Whether a majority of the replicas has space for input. */
+    /** Whether a majority of the replicas has space for this shard's topic. */
     boolean hasSpace() {
         return hasSpace;
     }

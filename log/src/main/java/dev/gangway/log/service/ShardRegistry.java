@@ -81,6 +81,7 @@ final class ShardRegistry implements PeerHandler.Node {
 
     void applyAssignment(CoordinatorMessage.LogAssignment assignment) {
         LogTopology topology = assignment.topology();
+        services.budget().applyAssignment(topology, assignment.pins());
         topicsById.clear();
         Map<Integer, List<TopicInfo>> topicsByShardId = new HashMap<>();
         for (TopicInfo topic : topology.topics()) {
@@ -173,7 +174,7 @@ final class ShardRegistry implements PeerHandler.Node {
     }
 
     void handleTick() {
-        services.budget().updateUsage(getReplicas());
+        services.budget().updateUsage(shards.values(), node.getNanoTime());
         services.faults().handleTick(findAvailableShardIds());
         shards.values().forEach(Shard::handleTick);
         divideCache();
@@ -202,7 +203,7 @@ final class ShardRegistry implements PeerHandler.Node {
         }
         return new PeerMessage.Pong(
                 ping.sentNs(),
-                node.getLoop().getCurrentTimeMs(),
+                services.clock().createReport(),
                 services.faults().createReport(findAvailableShardIds()),
                 services.budget().getReport());
     }

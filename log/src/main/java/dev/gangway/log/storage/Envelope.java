@@ -21,7 +21,12 @@ public final class Envelope {
     public static void sealBuffer(ByteBuf buffer) {
         int size = buffer.writerIndex();
         buffer.setInt(0, size).setByte(VERSION_OFFSET, FORMAT_VERSION);
-        buffer.setInt(CRC_OFFSET, computeCrc(buffer, VERSION_OFFSET, size - VERSION_OFFSET));
+        updateCrc(buffer);
+    }
+
+    /** Renews the checksum of the structure at index 0. */
+    public static void updateCrc(ByteBuf buffer) {
+        buffer.setInt(CRC_OFFSET, computeCrc(buffer, VERSION_OFFSET, buffer.getInt(0) - VERSION_OFFSET));
     }
 
     /** Whether a complete structure of a supported version, with a correct checksum, starts at {@code index}. */

@@ -35,7 +35,7 @@ public final class ShardFiles {
     private static final ByteBuf PADDING =
             Unpooled.unreleasableBuffer(Unpooled.directBuffer(2 * PAGE_BYTES).writeZero(2 * PAGE_BYTES));
 
-    private final Disk disk;
+    private final PackedFileDisk disk;
     private final String directory;
     private final SpareFiles spareFiles;
 
@@ -51,7 +51,7 @@ public final class ShardFiles {
     private long tailPosition;
 
     public ShardFiles(Disk disk, int shardId) {
-        this.disk = disk;
+        this.disk = new PackedFileDisk(disk);
         directory = ROOT + "/" + shardId;
         spareFiles = new SpareFiles(disk, directory);
     }
@@ -264,7 +264,9 @@ public final class ShardFiles {
 
     /** Like {@link #deleteSegment}, for a committed and synced segment, whose log file a later one may reuse. */
     void recycleSegment(long base, long nowNs, Runnable callback) {
-        spareFiles.offerFile(getLogPath(base), base, sizeByBase.getOrDefault(base, 0L), nowNs);
+        if (disk.isPlain(getLogPath(base))) {
+            spareFiles.offerFile(getLogPath(base), base, sizeByBase.getOrDefault(base, 0L), nowNs);
+        }
         deleteSegment(base, callback);
     }
 
@@ -301,13 +303,33 @@ public final class ShardFiles {
         }
     }
 
+    /** Replaces the log file of a sealed segment with a packed one. An error leaves it as it was. */
+    public void packSegment(
+            long base, long endPosition, long label, PackedFileDisk.ContentSource source, Disk.Callback callback) {
+        disk.packFile(getLogPath(base), endPosition - base, label, source, callback);
+    }
+
+    /** The label of the last {@link #packSegment}; 0 if the file has been written since. */
+    public long getSegmentLabel(long base) {
+        return disk.getLabel(getLogPath(base));
+    }
+
+    /** How much less the packed segments take than their entries. */
+    public long getSavedBytes() {
+        return disk.getSavedBytes();
+    }
+
     public void writeIndex(long base, ByteBuf data, Runnable callback) {
         disk.replaceFile(getIndexPath(base), data, trackMutation(callback));
     }
 
     /** {@code callback} owns the data, which is null after an error. */
     public void readIndex(long base, long offset, int length, Consumer<@Nullable ByteBuf> callback) {
-        disk.readFile(getIndexPath(base), offset, length, adaptRead(callback, error -> callback.accept(null)));
+        disk.readFile(
+                getIndexPath(base),
+                offset,
+                length,
+                Disk.ReadCallback.createCallback(callback, error -> callback.accept(null)));
     }
 
     /** Reads ranges of one segment, given as positions of the shard's log. The data is null after an error. */
@@ -323,7 +345,11 @@ public final class ShardFiles {
                 callback.accept(null);
             }
         };
-        disk.readRanges(getLogPath(base), offsets, lengths, adaptRead(onData, error -> callback.accept(null)));
+        disk.readRanges(
+                getLogPath(base),
+                offsets,
+                lengths,
+                Disk.ReadCallback.createCallback(onData, error -> callback.accept(null)));
     }
 
     /**
@@ -367,7 +393,7 @@ public final class ShardFiles {
             onData.accept(Unpooled.EMPTY_BUFFER);
             return;
         }
-        disk.readFile(getLogPath(base), position - base, length, adaptRead(onData, error -> {
+        disk.readFile(getLogPath(base), position - base, length, Disk.ReadCallback.createCallback(onData, error -> {
             if (!(error instanceof NoSuchFileException || error instanceof EOFException)) {
                 onError.accept(error);
             } else if (length > 1 && error instanceof EOFException) {
@@ -376,20 +402,6 @@ public final class ShardFiles {
                 onData.accept(Unpooled.EMPTY_BUFFER);
             }
         }));
-    }
-
-    private static Disk.ReadCallback adaptRead(Consumer<ByteBuf> dataCallback, Consumer<IOException> errorCallback) {
-        return new Disk.ReadCallback() {
-            @Override
-            public void onData(ByteBuf data) {
-                dataCallback.accept(data);
-            }
-
-            @Override
-            public void onError(IOException error) {
-                errorCallback.accept(error);
-            }
-        };
     }
 
     private Disk.Callback trackMutation(Runnable callback) {

@@ -53,7 +53,7 @@ final class ScratchCluster {
     /** The topic has one shard, with the same id. */
     private static TopicInfo createTopic(int id, TopicKind kind) {
         return new TopicInfo(
-                id, "topic-" + id, kind, PARTITION_COUNT, List.of(id), TimeUnit.DAYS.toMillis(1), TopicInfo.DISK_SHARE);
+                id, "topic-" + id, kind, PARTITION_COUNT, List.of(id), TimeUnit.DAYS.toMillis(1), TopicInfo.UNLIMITED);
     }
 
     private static LogNodeInfo createNodeInfo(String id, int brokerId) {

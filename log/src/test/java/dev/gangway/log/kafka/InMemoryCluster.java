@@ -55,7 +55,7 @@ final class InMemoryCluster {
 
     synchronized void addTopic(String name, TopicKind kind, int partitionCount, long retentionMs) {
         int id = nextTopicId++;
-        topics.add(new TopicInfo(id, name, kind, partitionCount, List.of(id), retentionMs, TopicInfo.DISK_SHARE));
+        topics.add(new TopicInfo(id, name, kind, partitionCount, List.of(id), retentionMs, TopicInfo.UNLIMITED));
         publishTopology();
     }
 

@@ -1,12 +1,14 @@
 package dev.gangway.operators.source;
 
-import dev.gangway.operators.format.BatchDecompressor;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result. */
 final class BatchReader {
@@ -54,15 +56,23 @@ final class BatchReader {
         return decodedBytes;
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // The records start at index 0 of their array.
     private int openRecords(ByteBuf batches, int index, int codec) {
         int length = RecordBatches.getSize(batches, index) - RecordBatches.HEADER_BYTES;
         storedRecords.clear();
         storedRecords.reserveBytes(length);
         batches.getBytes(index + RecordBatches.HEADER_BYTES, storedRecords.getArray(), 0, length);
-        ByteWriter records =
-                codec == 0 ? storedRecords : decompressor.decompressRecords(codec, storedRecords.getArray(), 0, length);
-        cursor.wrapRecords(records.getArray(), 0, records.getLength());
-        return records.getLength();
+        if (codec == 0) {
+            cursor.wrapRecords(storedRecords.getArray(), 0, length);
+            return length;
+        }
+        try {
+            ByteBuffer records = decompressor.decompressRecords(codec, storedRecords.getArray(), length);
+            cursor.wrapRecords(records.array(), 0, records.limit());
+            return records.limit();
+        } catch (IOException e) {
+            throw new MalformedDataException(String.valueOf(e.getMessage()));
+        }
     }
 
     private void readRecords(PartitionState state, long baseOffset, long endOffset, long appendTimeMs) {

@@ -2,8 +2,8 @@ package dev.gangway.operators.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.BatchDecompressor;
 import dev.gangway.operators.source.CollectingSink.Result;
+import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

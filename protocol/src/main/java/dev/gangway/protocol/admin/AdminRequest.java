@@ -18,7 +18,7 @@ public sealed interface AdminRequest {
     /**
      * Creates an input topic. A null retention selects the default.
      *
-     * @param retentionBytes for the whole topic; -1 limits it only by its share of the disk
+     * @param retentionBytes for the whole topic; -1 for no limit
      */
     record CreateTopic(
             String requestId,

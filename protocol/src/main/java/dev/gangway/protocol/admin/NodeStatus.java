@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param safeToStop whether stopping the node now restarts no job and keeps every quorum
  * @param detail why the node is excluded or not safe to stop, or what it waits for
  * @param clockOffsetMs the node's wall clock minus the active coordinator's
+ * @param diskRemainingMs at the recent growth, the time until a log node has no space for some topic; null without growth
+ * @param logClockErrorMs a log node's wall clock minus the log's clock; 0 if they agree
  */
 public record NodeStatus(
         String id,
@@ -29,7 +31,9 @@ public record NodeStatus(
         int ledShardCount,
         long freeDiskBytes,
         long totalDiskBytes,
-        long clockOffsetMs) {
+        long clockOffsetMs,
+        @Nullable Long diskRemainingMs,
+        long logClockErrorMs) {
     public enum NodeRole {
         @JsonProperty("coordinator")
         COORDINATOR,

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One topic.
  *
- * @param retentionBytes for the whole topic; -1 if only its share of the disk limits it
+ * @param retentionBytes for the whole topic; -1 for no limit
+ * @param partitionRetentionBytes for each partition, as Kafka's {@code retention.bytes}; -1 for no limit
  * @param writer the job that writes or wrote an output topic
  * @param pinnedBy the jobs whose unprocessed input retention must keep
  * @param shards the output topics of one job share their shards
@@ -18,6 +19,7 @@ public record TopicStatus(
         int partitionCount,
         long retentionMs,
         long retentionBytes,
+        long partitionRetentionBytes,
         @Nullable String writer,
         List<String> pinnedBy,
         List<ShardStatus> shards) {}

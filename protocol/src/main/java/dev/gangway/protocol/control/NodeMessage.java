@@ -1,6 +1,7 @@
 package dev.gangway.protocol.control;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
+import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.MemberMetrics;
@@ -116,6 +117,7 @@ public sealed interface NodeMessage {
      *
      * @param unreachablePeers log nodes that do not answer this one
      * @param inputEnds of the replicas that recover or wait, and of all while a log node is down
+     * @param clockErrorMs the wall clock minus the log's clock; 0 if they agree
      */
     record LogHeartbeat(
             long wallClockMs,
@@ -123,7 +125,9 @@ public sealed interface NodeMessage {
             long totalDiskBytes,
             List<ShardReport> shards,
             List<String> unreachablePeers,
-            List<InputEnd> inputEnds)
+            List<InputEnd> inputEnds,
+            DiskForecast disk,
+            long clockErrorMs)
             implements NodeMessage {}
 
     /** Answers the {@link CoordinatorMessage.Probe} with {@code timeNs}. */

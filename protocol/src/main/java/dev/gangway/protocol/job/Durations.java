@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,5 +25,16 @@ public final class Durations {
                     default -> 60_000;
                 };
         return OptionalLong.of(Long.parseLong(matcher.group(1)) * unitMs);
+    }
+
+    /** Rounds down to the largest unit of which there are at least two. */
+    public static String formatApproximately(long durationMs) {
+        for (String unit : List.of("d", "h", "min", "s")) {
+            long count = durationMs / parseMillis("1" + unit).orElseThrow();
+            if (count >= 2) {
+                return count + " " + unit;
+            }
+        }
+        return durationMs + " ms";
     }
 }

@@ -32,6 +32,9 @@ public final class JobFileParser {
     private static final long DEFAULT_MAX_CLOCK_SKEW_MS = 60_000;
     private static final long DEFAULT_PRODUCER_TIMEOUT_MS = 2_000;
 
+    private static final String OUTPUT_RETENTION = "output_retention";
+    private static final String OUTPUT_RETENTION_BYTES = "output_retention_bytes";
+
     private JobFileParser() {}
 
     public static JobSpec parseJobFile(Path file) throws JobFileException {
@@ -112,19 +115,24 @@ public final class JobFileParser {
         int parallelism =
                 job.findField("parallelism").map(YamlField::readInteger).orElse(1);
         int defaultMaxParallelism = JobSpec.computeDefaultMaxParallelism(parallelism);
+        List<OutputRetention> retentions = new ArrayList<>();
         return new JobSpec(
                 name,
                 parallelism,
                 job.findField("min_parallelism").map(YamlField::readInteger).orElse((parallelism + 1) / 2),
                 job.findField("max_parallelism").map(YamlField::readInteger).orElse(defaultMaxParallelism),
                 readSource(job.requireField("source"), file),
-                job.findField("deduplicate").map(JobFileParser::readDeduplicate).orElse(null),
-                job.findField("windows").map(JobFileParser::readWindows).orElse(List.of()),
+                job.findField("deduplicate")
+                        .map(field -> readDeduplicate(field, retentions))
+                        .orElse(null),
+                job.findField("windows")
+                        .map(field -> readWindows(field, retentions))
+                        .orElse(List.of()),
                 job.findField("exceptions")
-                        .map(field -> field.readSection("output")
-                                .requireField("output")
-                                .readText())
-                        .orElse(name + "-exceptions"));
+                        .map(field -> readOutput(
+                                field.readSection("output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES), retentions))
+                        .orElse(name + "-exceptions"),
+                List.copyOf(retentions));
     }
 
     private static JobSpec.Source readSource(YamlField field, Path file) {
@@ -187,18 +195,21 @@ public final class JobFileParser {
         }
     }
 
-    private static JobSpec.Deduplicate readDeduplicate(YamlField field) {
-        Section stage = field.readSection("key", "retention", "output");
+    private static JobSpec.Deduplicate readDeduplicate(YamlField field, List<OutputRetention> retentions) {
+        Section stage = field.readSection("key", "retention", "output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES);
         return new JobSpec.Deduplicate(
                 stage.requireField("key").readText(),
                 stage.requireField("retention").readDurationMs(),
-                stage.findField("output").map(YamlField::readText).orElse(null));
+                stage.fields().keySet().stream().anyMatch(name -> name.startsWith("output"))
+                        ? readOutput(stage, retentions)
+                        : null);
     }
 
-    private static List<JobSpec.Window> readWindows(YamlField field) {
+    private static List<JobSpec.Window> readWindows(YamlField field, List<OutputRetention> retentions) {
         List<JobSpec.Window> windows = new ArrayList<>();
         for (YamlField element : field.readList()) {
-            Section stage = element.readSection("key", "sizes", "slide", "emit", "output");
+            Section stage = element.readSection(
+                    "key", "sizes", "slide", "emit", "output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES);
             List<YamlField> sizes = stage.requireField("sizes").readList();
             windows.add(new JobSpec.Window(
                     windows.size() + 1,
@@ -209,8 +220,26 @@ public final class JobFileParser {
                             .toList(),
                     stage.requireField("slide").readDurationMs(),
                     stage.readEnum("emit", JobSpec.Emit.ON_EVENT),
-                    stage.requireField("output").readText()));
+                    readOutput(stage, retentions)));
         }
         return List.copyOf(windows);
+    }
+
+    /** Returns the name of the section's output topic, and adds its retention to {@code retentions} if it has one. */
+    private static String readOutput(Section section, List<OutputRetention> retentions) {
+        String topic = section.requireField("output").readText();
+        Long retentionMs = section.findField(OUTPUT_RETENTION)
+                .map(YamlField::readDurationMs)
+                .orElse(null);
+        Long retentionBytes = section.findField(OUTPUT_RETENTION_BYTES)
+                .map(YamlField::readBytes)
+                .orElse(null);
+        if (retentionMs != null && retentionMs == 0) {
+            throw section.requireField(OUTPUT_RETENTION).createFailure("must be positive");
+        }
+        if (retentionMs != null || retentionBytes != null) {
+            retentions.add(new OutputRetention(topic, retentionMs, retentionBytes));
+        }
+        return topic;
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.protocol.job;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +21,40 @@ public record JobSpec(
         Source source,
         @Nullable Deduplicate deduplicate,
         List<Window> windows,
-        String exceptionsTopic) {
+        String exceptionsTopic,
+        List<OutputRetention> outputRetentions) {
     public static final int DEDUPLICATE_STAGE_ID = 0;
     public static final int MAX_STAGE_ID = 254;
     public static final int MAX_KEY_GROUPS = 4096;
     public static final int MAX_KEY_BYTES = 256;
     public static final long MAX_DURATION_MS = 3650 * 86_400_000L;
+
+    public JobSpec {
+        // A request of an earlier client omits the field.
+        outputRetentions = Objects.requireNonNullElse(outputRetentions, List.of());
+    }
+
+    /** Leaves the retention of the output topics at its default. */
+    public JobSpec(
+            String name,
+            int parallelism,
+            int minParallelism,
+            int maxParallelism,
+            Source source,
+            @Nullable Deduplicate deduplicate,
+            List<Window> windows,
+            String exceptionsTopic) {
+        this(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                List.of());
+    }
 
     /** The number of key groups of a job whose file names none. */
     public static int computeDefaultMaxParallelism(int parallelism) {

@@ -101,6 +101,16 @@ final class YamlField {
         return Durations.parseMillis(readScalar(expected)).orElseThrow(() -> createTypeFailure(expected));
     }
 
+    long readBytes() {
+        String expected = "a positive size, such as 512MiB or 20GiB";
+        String text = readScalar(expected);
+        try {
+            return ByteSize.parseSize(text).bytes();
+        } catch (IllegalArgumentException e) {
+            throw createTypeFailure(expected);
+        }
+    }
+
     private <E extends Enum<E>> E readEnum(Class<E> type) {
         List<String> names = Arrays.stream(type.getEnumConstants())
                 .map(constant -> constant.name().toLowerCase(Locale.ROOT))

@@ -51,6 +51,19 @@ class JobFileParserTest {
     }
 
     @Test
+    void readsTheRetentionOfEachOutput() throws Exception {
+        String text = JOB + "    output_retention_bytes: 2GiB\nexceptions: {output: errors, output_retention: 7d}\n";
+        assertThat(parseText(text).outputRetentions())
+                .containsExactly(
+                        new OutputRetention("counts", null, 2L << 30),
+                        new OutputRetention("errors", 604_800_000L, null));
+        assertThatThrownBy(() -> parseText(text.replace("2GiB", "much")))
+                .hasMessageContaining("windows[0].output_retention_bytes");
+        assertThatThrownBy(() -> parseText(JOB.replace("5m", "5m\n  output_retention: 1h")))
+                .hasMessageContaining("missing field 'output'");
+    }
+
+    @Test
     void appliesDefaults() throws Exception {
         assertThat(parseText(JOB))
                 .isEqualTo(new JobSpec(

@@ -229,6 +229,8 @@ final class DataLossFaults {
             host.getDisk().deletePath(directory.replaceFirst("/$", ""));
         }
         files.forEach(host.getDisk()::writeFile);
+        // A log node that starts during a step of its clock is outside the guarantees.
+        host.setClockOffset(Duration.ZERO);
         host.restartProcess();
     }
 

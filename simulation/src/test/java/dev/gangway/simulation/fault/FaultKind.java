@@ -17,6 +17,8 @@ enum FaultKind {
     CONNECTION_RESET,
     PACKET_LOSS,
     CLOCK_JUMP,
+    /** The clocks of any number of running nodes step together, and are then corrected. */
+    CLOCK_STEP,
     ELECTION,
     SLOW_DISK,
     HUNG_DISK,

@@ -177,6 +177,7 @@ public final class FaultSchedule {
                 scheduleRepair("end packet loss", () -> network.setLossProbability(0));
             }
             case CLOCK_JUMP -> shiftClock(host);
+            case CLOCK_STEP -> stepClocks();
             case ELECTION -> cluster.getConsensus().forceElection();
             case SLOW_DISK ->
                 impairDisk(
@@ -232,6 +233,23 @@ public final class FaultSchedule {
         LOG.info("The clock of {} has offset={}", host, offset);
         host.setClockOffset(offset);
         scheduleRepair("correct the clock of " + host, () -> host.setClockOffset(Duration.ZERO));
+    }
+
+    /** No stepped log node starts meanwhile, and a starting one has at most one wrong clock to choose from. */
+    private void stepClocks() {
+        int steppedPercent = chooseInt(random, 60, 100);
+        List<SimulatedHost> hosts = Stream.of(
+                        cluster.getLogNodes(),
+                        cluster.getWorkers(),
+                        pendingRepairs.isEmpty() ? cluster.getCoordinators() : List.<SimulatedHost>of())
+                .flatMap(List::stream)
+                .filter(host -> host.isRunning() && choosePercent(random, steppedPercent))
+                .toList();
+        Duration offset = Duration.ofSeconds(chooseInt(random, -172_800, -2, 2, 3_600, 172_800));
+        LOG.info("The clocks of {} have offset={}", hosts, offset);
+        hosts.forEach(host -> host.setClockOffset(offset));
+        runForMs(random.nextInt(3_000));
+        hosts.forEach(host -> host.setClockOffset(Duration.ZERO));
     }
 
     /** Workers have no data on disk, so a log node gets their disk faults. */

@@ -154,6 +154,6 @@ final class SampleJobs {
     }
 
     private static TopicInfo createTopic(int id, TopicKind kind, int partitionCount, List<Integer> shardIds) {
-        return new TopicInfo(id, "topic-" + id, kind, partitionCount, shardIds, RETENTION_MS, TopicInfo.DISK_SHARE);
+        return new TopicInfo(id, "topic-" + id, kind, partitionCount, shardIds, RETENTION_MS, TopicInfo.UNLIMITED);
     }
 }

@@ -17,7 +17,7 @@ class BatchLimitTest {
     @Test
     void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
         LogClient log = new LogClient(new Simulator(1).addHost("worker").start().createEnvironment());
-        TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.DISK_SHARE);
+        TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
         OutputAppender appender = new OutputAppender(log, 1, 1 << 20, () -> {}, reason -> {});
         BatchSink changelog = appender.createWriter(topic.id(), 3, ChangelogBatches::cutRange, 0, 0);

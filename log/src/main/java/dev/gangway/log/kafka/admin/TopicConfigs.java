@@ -39,7 +39,11 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
         long retentionMs = topic.retentionMs() >= UNLIMITED_RETENTION_MS ? -1 : topic.retentionMs();
         Map<String, String> values = new LinkedHashMap<>(FIXED_VALUES);
         values.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(retentionMs));
-        values.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(topic.retentionBytes()));
+        // A limit for the whole topic also bounds each partition.
+        long partitionBytes = topic.partitionRetentionBytes() == TopicInfo.UNLIMITED
+                ? topic.retentionBytes()
+                : topic.partitionRetentionBytes();
+        values.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(partitionBytes));
         return values;
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupRegistry {
 
-    private static final int MAX_GROUP_COUNT = 1024;
+    private static final int MAX_GROUP_COUNT = 16_384;
     private static final long MAX_TOTAL_BYTES = 64 << 20;
     private static final long TICK_INTERVAL_NS = 100_000_000;
 

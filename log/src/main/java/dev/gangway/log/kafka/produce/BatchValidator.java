@@ -1,13 +1,20 @@
 package dev.gangway.log.kafka.produce;
 
+import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.CompressionType;
 import org.apache.kafka.common.utils.ByteUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xerial.snappy.SnappyError;
 
 /**
  * Checks a produced batch down to the framing of every record, because a stored batch that a consumer cannot parse
@@ -20,11 +27,19 @@ public final class BatchValidator {
     private static final int TRANSACTION_FLAGS = 0x30;
     private static final int ALLOWED_ATTRIBUTES = RecordBatches.COMPRESSION_MASK | RecordBatches.LOG_APPEND_TIME_FLAG;
 
-    private final ProduceDecompressor decompressor = new ProduceDecompressor();
+    /** Bounds the time that one request takes. */
+    private static final int MAX_DECOMPRESSED_REQUEST_BYTES = 32 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BatchValidator.class);
+
+    private final BatchDecompressor decompressor = new BatchDecompressor();
+    private final Set<CompressionType> unavailableCodecs = EnumSet.noneOf(CompressionType.class);
+    private byte[] compressedRecords = new byte[0];
+    private long requestBytes;
 
     /** Renews the decompression budget. */
     void beginRequest() {
-        decompressor.beginRequest();
+        requestBytes = 0;
     }
 
     /** Throws the {@link ApiException} that the producer should receive. {@code batch} starts at index 0. */
@@ -38,9 +53,39 @@ public final class BatchValidator {
         ByteBuffer records =
                 batch.nioBuffer(RecordBatches.HEADER_BYTES, batch.readableBytes() - RecordBatches.HEADER_BYTES);
         if (compressionId != CompressionType.NONE.id) {
-            records = decompressor.decompressBatch(CompressionType.forId(compressionId), records.slice());
+            records = decompressRecords(CompressionType.forId(compressionId), records);
         }
         validateRecords(records, batch.getInt(RecordBatches.RECORD_COUNT_OFFSET));
+    }
+
+    private ByteBuffer decompressRecords(CompressionType type, ByteBuffer compressed) {
+        if (requestBytes > MAX_DECOMPRESSED_REQUEST_BYTES) {
+            // Retriable: the producer sends the remaining batches in another request.
+            throw Errors.REQUEST_TIMED_OUT.exception(
+                    "the request decompresses to more than " + MAX_DECOMPRESSED_REQUEST_BYTES + " bytes");
+        }
+        int length = compressed.remaining();
+        compressedRecords = length > compressedRecords.length ? new byte[length] : compressedRecords;
+        compressed.get(compressedRecords, 0, length);
+        int byteCount = BatchDecompressor.MAX_DECOMPRESSED_BYTES;
+        try {
+            ByteBuffer records = decompressor.decompressRecords(type.id, compressedRecords, length);
+            byteCount = records.remaining();
+            return records;
+        } catch (BatchDecompressor.SizeLimitException e) {
+            throw Errors.MESSAGE_TOO_LARGE.exception(e.getMessage());
+        } catch (IOException e) {
+            byteCount = decompressor.getOutputBytes();
+            throw Errors.INVALID_RECORD.exception("the batch is not valid " + type.name + " data");
+        } catch (LinkageError | SnappyError e) {
+            String message = "this log node cannot load the " + type.name + " library";
+            if (unavailableCodecs.add(type)) {
+                LOGGER.error(message, e);
+            }
+            throw Errors.KAFKA_STORAGE_ERROR.exception(message);
+        } finally {
+            requestBytes += byteCount;
+        }
     }
 
     private static void validateEnvelope(ByteBuf batch) {

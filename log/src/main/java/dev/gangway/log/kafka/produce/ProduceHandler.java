@@ -123,7 +123,7 @@ public final class ProduceHandler {
         if (result.status() == Status.OK) {
             response.setBaseOffset(result.baseOffset()).setLogAppendTimeMs(result.appendTimeMs());
         } else if (result.status() == Status.NO_SPACE) {
-            response.setErrorMessage("input topics have used their share of the disk; retry later");
+            response.setErrorMessage("the log's disks have no more space for this topic; retry later");
         }
     }
 

@@ -3,6 +3,7 @@ package dev.gangway.log.kafka.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -78,7 +79,7 @@ class BatchValidatorTest {
     @ParameterizedTest
     @EnumSource(CompressionType.class)
     void refusesABatchAboveTheSizeLimits(CompressionType codec) {
-        ByteBuf batch = createBatch(codec, new SimpleRecord(new byte[ProduceDecompressor.MAX_BATCH_BYTES]));
+        ByteBuf batch = createBatch(codec, new SimpleRecord(new byte[BatchDecompressor.MAX_DECOMPRESSED_BYTES]));
         assertThatThrownBy(() -> validator.validateBatch(batch)).isInstanceOf(RecordTooLargeException.class);
     }
 

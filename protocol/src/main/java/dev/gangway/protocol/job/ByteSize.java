@@ -1,4 +1,4 @@
-package dev.gangway.cli.command;
+package dev.gangway.protocol.job;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;

@@ -1,4 +1,4 @@
-package dev.gangway.cli.command;
+package dev.gangway.protocol.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

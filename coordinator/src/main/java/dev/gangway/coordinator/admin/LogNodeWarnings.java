@@ -1,0 +1,40 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Durations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Describes what a log node's heartbeat says about its disk and its clock. */
+final class LogNodeWarnings {
+    private static final long DISK_WARNING_MS = TimeUnit.HOURS.toMillis(24);
+
+    private LogNodeWarnings() {}
+
+    static List<String> listWarnings(Metadata metadata, NodeMessage.LogHeartbeat heartbeat) {
+        List<String> warnings = new ArrayList<>();
+        Long remainingMs = heartbeat.disk().remainingMs();
+        List<String> refusedTopics = heartbeat.disk().refusedTopicIds().stream()
+                .map(metadata::findTopic)
+                .filter(Objects::nonNull)
+                .map(topic -> topic.info().name())
+                .toList();
+        if (!refusedTopics.isEmpty()) {
+            warnings.add("its disk has no space for producers of " + String.join(", ", refusedTopics)
+                    + "; lower a retention, delete a topic, or resume or cancel a job that pins input");
+        } else if (remainingMs != null && remainingMs < DISK_WARNING_MS) {
+            warnings.add("its disk lasts " + Durations.formatApproximately(remainingMs)
+                    + " at the current growth; then producers are refused");
+        }
+        long errorMs = heartbeat.clockErrorMs();
+        if (errorMs != 0) {
+            warnings.add("its clock is " + Durations.formatApproximately(Math.abs(errorMs))
+                    + (errorMs > 0 ? " ahead of" : " behind")
+                    + " the log's clock, which ignores a step that the producers do not share");
+        }
+        return warnings;
+    }
+}

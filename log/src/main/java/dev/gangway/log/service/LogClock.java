@@ -1,0 +1,216 @@
+package dev.gangway.log.service;
+
+import dev.gangway.log.replication.ClockReport;
+import dev.gangway.log.replication.LocalNode;
+import dev.gangway.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log's clock: the {@link MedianClock} of the nodes' {@link SteadyClock}s. So no step of a wall clock moves it, until
+ * the nodes adopt the step.
+ *
+ * <p>A step is pending while the median of the wall clocks differs from the log's clock. A node adopts it once it has
+ * lasted {@link #MIN_STEP_DURATION_MS}, if the producers' timestamps share it and none contradicts it. Adoption cannot be
+ * undone, because append times never decrease.
+ */
+final class LogClock {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogClock.class);
+    private static final long MIN_STEP_DURATION_MS = 10_000;
+    private static final long EVIDENCE_TIMEOUT_MS = 30_000;
+    private static final long REPORT_TIMEOUT_MS = 1_000;
+
+    /** Batches that were in transit during a step still have the earlier time. */
+    private static final long IN_TRANSIT_MS = 2_000;
+
+    /** How far a timestamp may be from a clock that it agrees with. A smaller step makes no record {@code future}. */
+    private static final long TOLERANCE_MS = 30_000;
+
+    private final LocalNode node;
+    private final SteadyClock steadyClock;
+    private final MedianClock medianClock;
+    private final AdoptedSteps adoptedSteps;
+    private final Map<String, PeerClock> peerClocks = new TreeMap<>();
+
+    /** Whether a second node's clock has agreed with the log's, which a starting node may then rely on. */
+    private boolean confirmed;
+
+    private long pendingStepMs;
+    private long pendingSinceNs;
+    private @Nullable Long sharedNs;
+    private @Nullable Long contradictedNs;
+
+    private record PeerClock(ClockReport report, long receivedNs) {}
+
+    LogClock(LocalNode node, Disk disk) {
+        this.node = node;
+        steadyClock = new SteadyClock(node.getLoop());
+        medianClock = new MedianClock(node.getLoop(), steadyClock);
+        adoptedSteps = new AdoptedSteps(disk);
+    }
+
+    /** Blocks: for startup only. */
+    void loadSteps() throws IOException {
+        adoptedSteps.loadSteps();
+    }
+
+    void setNodeCount(int nodeCount) {
+        medianClock.setNodeCount(nodeCount);
+    }
+
+    void setCoordinatorTime(long timeMs) {
+        medianClock.setCoordinatorTime(timeMs);
+    }
+
+    /** False until a second node's clock is known, if there is one. */
+    boolean isReady() {
+        return medianClock.isReady();
+    }
+
+    /** May decrease; the shard's writer keeps the maximum. */
+    long getTimeMs() {
+        return medianClock.getTimeMs();
+    }
+
+    /** The log's time as it was {@code durationMs} ago, not counting adopted steps. */
+    long subtractElapsedMs(long durationMs) {
+        return adoptedSteps.subtractElapsedMs(getTimeMs(), durationMs);
+    }
+
+    /** This node's wall clock minus the log's clock; 0 if they agree. */
+    long getWallClockErrorMs() {
+        long errorMs = node.getLoop().getCurrentTimeMs() - getTimeMs();
+        return isReady() && SteadyClock.isStep(errorMs) ? errorMs : 0;
+    }
+
+    ClockReport createReport() {
+        long voteMs = steadyClock.getTimeMs(node.getNanoTime());
+        return new ClockReport(
+                voteMs,
+                voteMs + steadyClock.getIgnoredMs(),
+                isReady() && (confirmed || steadyClock.getIgnoredMs() != 0) ? Long.valueOf(getTimeMs()) : null,
+                isRecent(sharedNs),
+                isRecent(contradictedNs),
+                adoptedSteps.getSteps());
+    }
+
+    void addReport(String peerId, long pingSentNs, ClockReport report) {
+        long roundTripMs = node.getElapsedMs(pingSentNs);
+        Long logClockMs = report.logClockMs();
+        if (!isReady() && logClockMs != null) {
+            if (SteadyClock.isStep(2 * roundTripMs)) {
+                return;
+            }
+            steadyClock.getTimeMs(node.getNanoTime());
+            steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - logClockMs - roundTripMs / 2);
+        }
+        if (!SteadyClock.isStep(2 * roundTripMs)) {
+            peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
+        }
+        medianClock.addSample(peerId, pingSentNs, report.voteMs());
+        long timeMs = getTimeMs();
+        adoptedSteps.addSteps(report.adoptedSteps(), timeMs);
+        confirmed |= !SteadyClock.isStep(report.voteMs() - timeMs)
+                && !SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - timeMs);
+    }
+
+    /** Runs on every tick. */
+    void updateOffset() {
+        medianClock.updateOffset();
+        if (!isReady()) {
+            return;
+        }
+        peerClocks.values().removeIf(peer -> node.getElapsedMs(peer.receivedNs) > REPORT_TIMEOUT_MS);
+        long errorMs = getWallClockErrorMs();
+        if (errorMs == 0) {
+            steadyClock.setIgnoredMs(0);
+        }
+        updatePendingStep();
+        if (pendingStepMs != 0
+                && steadyClock.getIgnoredMs() != 0
+                && !SteadyClock.isStep(errorMs - pendingStepMs)
+                && node.getElapsedMs(pendingSinceNs) >= MIN_STEP_DURATION_MS
+                && isStepShared()) {
+            LOGGER.warn("Adopting a step of the wall clock by stepMs={}, which the producers share", errorMs);
+            long timeMs = getTimeMs();
+            adoptedSteps.addSteps(
+                    errorMs > 0 ? List.of(new ClockReport.Step(timeMs, timeMs + errorMs)) : List.of(), timeMs);
+            steadyClock.setIgnoredMs(0);
+        }
+    }
+
+    /**
+     * Takes the timestamp of a producer's batch as evidence. Returns false if the batch must wait for the adoption of a
+     * step, before which its records would be {@code future}.
+     */
+    boolean admitTimestamp(long timestampMs) {
+        steadyClock.getTimeMs(node.getNanoTime());
+        if (pendingStepMs == 0 && steadyClock.getIgnoredMs() == 0) {
+            return true;
+        }
+        updatePendingStep();
+        long timeMs = getTimeMs();
+        long toleranceMs = Math.min(TOLERANCE_MS, Math.abs(pendingStepMs) / 2);
+        if (isWithin(timestampMs, timeMs + pendingStepMs, toleranceMs)) {
+            sharedNs = node.getNanoTime();
+            return pendingStepMs <= TOLERANCE_MS || !isStepShared();
+        } else if (isWithin(timestampMs, timeMs, toleranceMs) && node.getElapsedMs(pendingSinceNs) > IN_TRANSIT_MS) {
+            contradictedNs = node.getNanoTime();
+        }
+        // After a pause, the other nodes' clocks are unknown for a moment.
+        long ignoredMs = steadyClock.getIgnoredMs();
+        return ignoredMs <= TOLERANCE_MS
+                || !isWithin(timestampMs, timeMs + ignoredMs, TOLERANCE_MS / 2)
+                || hasReportAfterStep();
+    }
+
+    private boolean hasReportAfterStep() {
+        return peerClocks.values().stream()
+                .anyMatch(peer -> peer.receivedNs - steadyClock.getStepNs()
+                        > TimeUnit.MILLISECONDS.toNanos(SteadyClock.MIN_STEP_MS));
+    }
+
+    private void updatePendingStep() {
+        long timeMs = getTimeMs();
+        long[] errorsMs = LongStream.concat(
+                        LongStream.of(node.getLoop().getCurrentTimeMs()),
+                        peerClocks.values().stream()
+                                .mapToLong(peer -> peer.report.wallClockMs() + node.getElapsedMs(peer.receivedNs)))
+                .map(wallClockMs -> wallClockMs - timeMs)
+                .sorted()
+                .toArray();
+        long lowerMs = errorsMs[(errorsMs.length - 1) / 2];
+        long stepMs = SteadyClock.isStep(lowerMs) && !SteadyClock.isStep(errorsMs[errorsMs.length / 2] - lowerMs)
+                ? lowerMs
+                : 0;
+        if (SteadyClock.isStep(stepMs - pendingStepMs)) {
+            pendingSinceNs = node.getNanoTime();
+            sharedNs = null;
+            contradictedNs = null;
+        }
+        pendingStepMs = stepMs;
+    }
+
+    private boolean isStepShared() {
+        List<ClockReport> reports =
+                peerClocks.values().stream().map(PeerClock::report).toList();
+        return (isRecent(sharedNs) || reports.stream().anyMatch(ClockReport::stepShared))
+                && !isRecent(contradictedNs)
+                && reports.stream().noneMatch(ClockReport::stepContradicted);
+    }
+
+    private boolean isRecent(@Nullable Long timeNs) {
+        return timeNs != null && node.getElapsedMs(timeNs) < EVIDENCE_TIMEOUT_MS;
+    }
+
+    private static boolean isWithin(long timestampMs, long clockMs, long toleranceMs) {
+        return timestampMs > clockMs - toleranceMs && timestampMs < clockMs + toleranceMs;
+    }
+}

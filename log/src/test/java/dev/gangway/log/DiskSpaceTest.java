@@ -1,0 +1,109 @@
+package dev.gangway.log;
+
+import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.FakeCoordinator;
+import dev.gangway.log.fixture.JobWorkload;
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.DiskForecast;
+import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A disk that runs short refuses the topic that fills it, and deletes nothing. */
+class DiskSpaceTest {
+    private static final int OTHER_TOPIC = 21;
+    private static final long LIMIT_BYTES = 2 << 20;
+    private static final int PADDING_BYTES = 2_000;
+
+    private final LogCluster cluster = new LogCluster(7, 3, config -> config.withDiskLimitBytes(LIMIT_BYTES));
+
+    @BeforeEach
+    void createTopics() {
+        long dayMs = Duration.ofDays(1).toMillis();
+        cluster.getCoordinator()
+                .putTopic(new TopicInfo(
+                        INPUT_TOPIC, "input", TopicKind.INPUT, 2, List.of(1), dayMs, TopicInfo.UNLIMITED));
+        cluster.getCoordinator()
+                .putTopic(new TopicInfo(
+                        OTHER_TOPIC, "other", TopicKind.INPUT, 2, List.of(2), dayMs, TopicInfo.UNLIMITED));
+        // The leader of a shard takes its topic when it is elected.
+        cluster.getCoordinator().appointLeader(2, "log2");
+        cluster.awaitHealthy();
+    }
+
+    private Status produceBatch(int topicId, int shardId) {
+        cluster.runForMs(20);
+        PartitionService.ProduceResult result = cluster.awaitResult(callback -> cluster.callService(
+                cluster.getLeader(shardId),
+                service -> TestBatches.appendBatch(
+                        service,
+                        1,
+                        topicId,
+                        0,
+                        TestBatches.createBatch(-1, -1, -1, 1, 0, 0, PADDING_BYTES),
+                        callback)));
+        return result.status();
+    }
+
+    private int produceUntilRefused() {
+        int batchCount = 0;
+        while (produceBatch(INPUT_TOPIC, 1) != Status.NO_SPACE) {
+            assertThat(++batchCount).isLessThan((int) (LIMIT_BYTES / PADDING_BYTES));
+        }
+        return batchCount;
+    }
+
+    private void assertOtherTopicIsAccepted() {
+        for (int index = 0; index < 50; index++) {
+            assertThat(produceBatch(OTHER_TOPIC, 2)).isEqualTo(Status.OK);
+        }
+    }
+
+    @Test
+    void refusesOnlyTheLargestTopicAtTheForecastTimeAndDeletesNothing() {
+        for (int index = 0; index < 300; index++) {
+            produceBatch(INPUT_TOPIC, 1);
+        }
+        Long forecastMs = cluster.getCoordinator().getHeartbeat("log0").disk().remainingMs();
+        long startMs = cluster.getSimulator().getCurrentTimeMs();
+        int batchCount = 300 + produceUntilRefused();
+        long elapsedMs = cluster.getSimulator().getCurrentTimeMs() - startMs;
+        assertThat(forecastMs).isBetween(elapsedMs * 3 / 4, elapsedMs * 5 / 4);
+        assertThat((long) batchCount * PADDING_BYTES).isGreaterThan(LIMIT_BYTES * 2 / 3);
+
+        assertOtherTopicIsAccepted();
+        cluster.runForMs(10_000);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(batchCount);
+        assertThat(cluster.getCoordinator().getHeartbeat("log0").disk())
+                .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC)));
+    }
+
+    @Test
+    void pinnedInputLeavesSpaceForItsJobAndForOtherTopics() {
+        cluster.getCoordinator()
+                .setPins(new RetentionPin("job", INPUT_TOPIC, new long[2], 0), FakeCoordinator.createChangelogPin(0));
+        int batchCount = produceUntilRefused();
+        assertThat((long) batchCount * PADDING_BYTES).isBetween(LIMIT_BYTES / 5, LIMIT_BYTES / 3);
+        assertOtherTopicIsAccepted();
+
+        JobWorkload job = new JobWorkload(cluster);
+        cluster.runForMs(1_000);
+        job.stop();
+        job.verifyLog();
+        assertThat(job.getCommittedCount()).isGreaterThan(10);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(batchCount);
+
+        cluster.getCoordinator().setPins(new RetentionPin("job", INPUT_TOPIC, new long[] {batchCount, 0}, 0));
+        cluster.runForMs(1_000);
+        assertThat(produceBatch(INPUT_TOPIC, 1)).isEqualTo(Status.OK);
+    }
+}

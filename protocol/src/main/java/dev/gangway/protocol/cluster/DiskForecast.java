@@ -1,0 +1,14 @@
+package dev.gangway.protocol.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long a log node's disk lasts.
+ *
+ * @param remainingMs at the recent growth, the time until the node has no space for some topic; null without growth
+ * @param refusedTopicIds the input topics for which it has no space now
+ */
+public record DiskForecast(@Nullable Long remainingMs, List<Integer> refusedTopicIds) {
+    public static final DiskForecast NONE = new DiskForecast(null, List.of());
+}
