@@ -10,7 +10,7 @@ The method and its noise are described in [state-tables.md](state-tables.md). Th
 
 ## Holding
 
-`HeldRecords` keeps a sorted map of 32 ms buckets. A bucket is one pooled array with a linked list per millisecond, so a
+`PendingRecords` keeps a sorted map of 32 ms buckets. A bucket is one pooled array with a linked list per millisecond, so a
 record is copied once and never sorted. Canonical order needs (late, partition, offset) only between copies of one id in
 the same millisecond, so `CanonicalCopies` compares them when a probe finds such a pair.
 

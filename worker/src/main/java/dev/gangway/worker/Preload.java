@@ -48,7 +48,7 @@ final class Preload implements CopyFollower.Policy {
     }
 
     @Override
-    public long getMaxStoredBytes(KeyGroupId id) {
+    public long getMaxStoredBytes(KeyGroupReplica copy) {
         return 0;
     }
 

@@ -1,7 +1,6 @@
 package dev.gangway.worker;
 
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.worker.state.CopyFollower;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
@@ -26,14 +25,6 @@ final class Standbys implements CopyFollower.Policy {
 
     /** New copies wait until the group has caught up after its restart. */
     private static final long LOAD_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
-
-    /**
-     * What a member indexes or counts for one stage in about 300 ms after the failure of one owner. Copies that stay
-     * below it only store their entries; see journal/standby-state.md.
-     */
-    private static final long MAX_PROMOTED_ID_BYTES = 96 << 20;
-
-    private static final long MAX_PROMOTED_WINDOW_BYTES = 4 << 20;
 
     /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
     private static final long PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
@@ -79,10 +70,8 @@ final class Standbys implements CopyFollower.Policy {
     }
 
     @Override
-    public long getMaxStoredBytes(KeyGroupId id) {
-        long stageBytes =
-                id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID ? MAX_PROMOTED_ID_BYTES : MAX_PROMOTED_WINDOW_BYTES;
-        return stageBytes / countPromotedTogether(id);
+    public long getMaxStoredBytes(KeyGroupReplica copy) {
+        return copy.getState().getMaxPromotedBytes() / countPromotedTogether(copy.getId());
     }
 
     /** The number of the stage's key groups that this member takes over if the owner of {@code id} fails. */

@@ -1,14 +1,13 @@
 package dev.gangway.benchmarks;
 
-import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
-import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.operators.stage.Stage;
+import dev.gangway.operators.state.ChangelogBatches;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.window.WindowKeyGroup;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
-import dev.gangway.protocol.log.RecordBatches;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /** Restores key group 0 of each stage of a member from its changelog, as a worker does after a crash. */
 public final class ChangelogReplay {
@@ -17,69 +16,44 @@ public final class ChangelogReplay {
     private ChangelogReplay() {}
 
     public static void restoreKeyGroups(Workload workload, BenchmarkMember member) {
-        JobSpec job = workload.createJob();
         CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
-        CpuTimer.measureSection("deduplicate", () -> {
-            DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, 0, MemoryAccount.createUnlimited());
-            for (byte[] batch : listBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, group.getHistoryMs())) {
-                group.applyChangelog(batch, 0, batch.length);
-            }
-            group.buildIndex();
-        });
-        for (JobSpec.Window window : job.windows()) {
-            CpuTimer.measureSection(window.keyField(), () -> restoreWindow(job, window, member));
+        for (Stage stage : member.getChangelogs().keySet()) {
+            CpuTimer.measureSection(member.describeStage(stage), () -> restoreState(stage, member));
         }
     }
 
     /** Times only what a standby has left to its promotion. */
     public static void promoteStandbys(Workload workload, BenchmarkMember member) {
-        JobSpec job = workload.createJob();
         CpuTimer.countEvents(workload.getHistoryMs() * workload.eventsPerMs() / workload.keyGroupCount());
-        DeduplicateKeyGroup ids = new DeduplicateKeyGroup(job, 0, MemoryAccount.createUnlimited());
-        storeBatches(member, JobSpec.DEDUPLICATE_STAGE_ID, ids);
-        CpuTimer.measureSection("deduplicate", ids::buildIndex);
-        for (JobSpec.Window window : job.windows()) {
-            WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN, MemoryAccount.createUnlimited());
-            storeBatches(member, window.stageId(), group);
+        for (Stage stage : member.getChangelogs().keySet()) {
+            KeyGroupState state = createState(stage);
+            listBatches(member, stage, state).forEach(batch -> state.storeChangelog(batch, 0, batch.length));
             CpuTimer.measureSection(
-                    window.keyField(), () -> group.followAsCopy(member.getWatermark(), Integer.MAX_VALUE));
+                    member.describeStage(stage), () -> state.followAsCopy(member.getWatermark(), Integer.MAX_VALUE));
         }
     }
 
-    private static void storeBatches(BenchmarkMember member, int stageId, KeyGroupState state) {
-        for (byte[] batch : listBatches(member, stageId, state.getHistoryMs())) {
-            state.storeChangelog(batch, 0, batch.length);
-        }
-    }
-
-    private static void restoreWindow(JobSpec job, JobSpec.Window window, BenchmarkMember member) {
-        WindowKeyGroup group = new WindowKeyGroup(job, window, 0, Watermarks.MIN, MemoryAccount.createUnlimited());
-        group.skipThrough(member.getWatermark());
+    private static void restoreState(Stage stage, BenchmarkMember member) {
+        KeyGroupState state = createState(stage);
         int fetchedBytes = 0;
-        for (byte[] batch : listBatches(member, window.stageId(), group.getHistoryMs())) {
-            group.applyChangelog(batch, 0, batch.length);
+        for (byte[] batch : listBatches(member, stage, state)) {
+            state.applyChangelog(batch, 0, batch.length);
             fetchedBytes += batch.length;
-            if (fetchedBytes >= FETCH_BYTES) {
-                countEntries(group, getTimestamp(batch));
+            if (fetchedBytes >= FETCH_BYTES && state instanceof DeferredState) {
+                state.followAsCopy(ChangelogBatches.getTimestamp(batch), Integer.MAX_VALUE);
                 fetchedBytes = 0;
             }
         }
-        countEntries(group, member.getWatermark());
+        state.followAsCopy(member.getWatermark(), Integer.MAX_VALUE);
     }
 
-    private static void countEntries(WindowKeyGroup group, long watermark) {
-        while (!group.emitRows(watermark, BenchmarkMember.MAX_WORK, (keyGroup, batch, offset, length) -> {})) {
-            // Each call does a bounded amount of work.
-        }
+    private static KeyGroupState createState(Stage stage) {
+        return Objects.requireNonNull(stage.createState(0, Watermarks.MIN, MemoryAccount.createUnlimited()));
     }
 
-    private static List<byte[]> listBatches(BenchmarkMember member, int stageId, long historyMs) {
-        return member.getChangelog(stageId).stream()
-                .filter(batch -> getTimestamp(batch) > member.getWatermark() - historyMs)
+    private static List<byte[]> listBatches(BenchmarkMember member, Stage stage, KeyGroupState state) {
+        return member.getChangelogs().get(stage).stream()
+                .filter(batch -> ChangelogBatches.getTimestamp(batch) > member.getWatermark() - state.getHistoryMs())
                 .toList();
-    }
-
-    static long getTimestamp(byte[] batch) {
-        return ByteBuffer.wrap(batch).getLong(RecordBatches.MAX_TIMESTAMP_OFFSET);
     }
 }

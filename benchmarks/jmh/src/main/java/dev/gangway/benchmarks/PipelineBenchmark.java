@@ -33,8 +33,8 @@ public class PipelineBenchmark extends CpuBenchmark {
     }
 
     @Benchmark
-    public void runEpoch() {
-        member.runEpoch();
+    public void runBarrier() {
+        member.runBarrier();
     }
 
     @Benchmark

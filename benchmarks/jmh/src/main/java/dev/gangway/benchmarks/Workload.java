@@ -1,6 +1,6 @@
 package dev.gangway.benchmarks;
 
-import dev.gangway.operators.state.KeyGroupState;
+import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  */
 public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) {
     private static final double CLUSTER_EVENTS_PER_MS = 2000;
-    private static final int BACKFILL_EPOCH_EVENTS = 85_000;
+    private static final int BACKFILL_BARRIER_EVENTS = 85_000;
     private static final long WINDOW_SIZE_MS = 60_000;
     private static final String SCHEMA = """
             {"type": "record", "name": "Authorization", "fields": [
@@ -43,7 +43,7 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         NO_WINDOWS,
         /** Every event is late, as when a producer is overloaded. */
         LATE,
-        /** Backfill mode, with epochs of 4 MiB. */
+        /** Backfill mode, with a barrier after 4 MiB. */
         BACKFILL,
         /** The member also stores as many key groups as a standby. */
         STANDBY,
@@ -73,9 +73,9 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         return 1e6 * eventsPerMs / CLUSTER_EVENTS_PER_MS;
     }
 
-    /** The event time of one epoch. */
-    int getEpochMs() {
-        return hasOption(Option.BACKFILL) ? BACKFILL_EPOCH_EVENTS / eventsPerMs : 25;
+    /** The event time between two barriers. */
+    int getBarrierIntervalMs() {
+        return hasOption(Option.BACKFILL) ? BACKFILL_BARRIER_EVENTS / eventsPerMs : 25;
     }
 
     /** The event time after which the state no longer grows. */
@@ -84,9 +84,9 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
     }
 
     /** The memory of all key groups of a stage, for each event of its history. */
-    double computeBytesPerEvent(KeyGroupState[] groups) {
-        double eventCount = (double) groups[0].getHistoryMs() * eventsPerMs;
-        return Stream.of(groups)
+    double computeBytesPerEvent(List<KeyGroupState> groups) {
+        double eventCount = (double) groups.get(0).getHistoryMs() * eventsPerMs;
+        return groups.stream()
                         .mapToLong(group -> group.getMemory().getUsedBytes())
                         .sum()
                 / eventCount;

@@ -45,7 +45,7 @@ public class FrameBenchmark extends CpuBenchmark implements Shuffle.Receiver {
     }
 
     @Override
-    public void onBarrier(int round, long epoch, long watermark) {}
+    public void onBarrier(int round, long watermark) {}
 
     @Override
     public void onCredit() {}

@@ -30,19 +30,28 @@ final class RowPrinter {
         return (ObjectNode) JSON.decodeValue(value);
     }
 
-    BatchSink createUniqueSink() {
+    BatchSink createStageSink(int stageId) {
+        return switch (stageId) {
+            case JobSpec.DEDUPLICATE_STAGE_ID -> createUniqueSink();
+            case JobSpec.EXCEPTIONS_STAGE_ID -> createExceptionSink();
+            // A job file numbers its window stages from 1.
+            default -> createCountSink(job.windows().get(stageId - 1));
+        };
+    }
+
+    private BatchSink createUniqueSink() {
         ValueCodec codec = new ValueCodec(
                 new TopicSchema(job.source().format(), job.source().schema()));
         String topic = Objects.requireNonNull(job.deduplicate()).outputTopic();
         return topic == null ? (partition, batch, offset, length) -> {} : createSink(topic, codec::decodeValue);
     }
 
-    BatchSink createCountSink(JobSpec.Window window) {
+    private BatchSink createCountSink(JobSpec.Window window) {
         return createSink(window.outputTopic(), JSON::decodeValue);
     }
 
     /** A file has no watermark. */
-    BatchSink createExceptionSink() {
+    private BatchSink createExceptionSink() {
         return createSink(job.exceptionsTopic(), value -> parseJsonRow(value).putNull("watermark"));
     }
 

@@ -55,15 +55,14 @@ public final class RunCommand implements Callable<Integer> {
 
     private void runJob(JobSpec job) throws IOException {
         PrintWriter stdout = spec.commandLine().getOut();
-        LocalStages stages = new LocalStages(job);
+        LocalStages stages = new LocalStages(job, new RowPrinter(job, stdout));
         LocalSource source = new LocalSource(job, stages.getEventSink());
         InputFile.readRows(inputFile, job, source);
         if (!source.hasEvents()) {
             source.requireValidRows();
         }
 
-        RowPrinter printer = new RowPrinter(job, stdout);
-        stages.writeRows(printer);
+        stages.writeRows();
         stdout.flush();
         for (String warning : source.listWarnings()) {
             spec.commandLine().getErr().println("gangway: " + inputFile + ": " + warning);

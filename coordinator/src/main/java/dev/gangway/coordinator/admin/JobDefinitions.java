@@ -179,7 +179,7 @@ final class JobDefinitions {
                 outputTopicId,
                 createChangelog(window.stageId()),
                 historyStart,
-                window.findLargestSizeMs() + window.slideMs(),
+                window.computeHistoryMs(),
                 false);
     }
 

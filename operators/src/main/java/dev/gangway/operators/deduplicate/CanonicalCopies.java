@@ -1,5 +1,6 @@
 package dev.gangway.operators.deduplicate;
 
+import dev.gangway.operators.event.EventRecords;
 import dev.gangway.operators.state.ReleasedRecords;
 import java.util.Arrays;
 

@@ -1,47 +1,40 @@
 package dev.gangway.operators.deduplicate;
 
+import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogReader;
-import dev.gangway.operators.state.HeldRecords;
-import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.protocol.job.JobSpec;
-import java.util.Objects;
 
 /**
- * The state of one key group of the deduplicate stage: the retained ids, and the events that wait for the watermark.
- * {@link DeduplicateOperator} advances it. Its changelog has one entry for each canonical copy.
+ * The state of one key group of the deduplicate stage: the retained ids. {@link DeduplicateOperator} adds to it.
+ * Its changelog has one entry for each canonical copy.
  */
 public final class DeduplicateKeyGroup implements KeyGroupState {
     private static final ThreadLocal<ChangelogReader> READER = ThreadLocal.withInitial(ChangelogReader::new);
 
-    final int keyGroup;
-    final HeldRecords heldRecords;
+    /** Indexing an id takes about as long as this many visits of a window entry. */
+    private static final int WORK_PER_ID = 4;
+
+    private static final long MAX_PROMOTED_BYTES = 96 << 20;
+
     final IdSet ids;
 
     private final MemoryAccount memory;
     private final long retentionMs;
     private long releasedWatermark = Long.MIN_VALUE;
 
-    public DeduplicateKeyGroup(JobSpec job, int keyGroup, MemoryAccount parentMemory) {
+    DeduplicateKeyGroup(long retentionMs, MemoryAccount parentMemory) {
         memory = parentMemory.createChild();
-        heldRecords = new HeldRecords(memory);
-        this.keyGroup = keyGroup;
-        retentionMs =
-                Objects.requireNonNull(job.deduplicate(), "job.deduplicate").retentionMs();
+        this.retentionMs = retentionMs;
         ids = new IdSet(retentionMs, memory);
     }
 
-    /** Holds a record that {@link EventRouter} routed to this key group. */
-    public void acceptRecord(byte[] record, int offset, int length) {
-        heldRecords.addRecord(record, offset, length);
-    }
-
-    /** The number of ids in memory. Expired ids are freed in pages of up to about 900. */
+    /** Expired ids are freed in pages of up to about 900. */
+    @Override
     public long getIdCount() {
         return ids.getIdCount();
     }
 
-    /** Only stores the ids. The first epoch indexes those that {@link #extendIndex} has not. */
+    /** Only stores the ids. The first barrier indexes those that {@link #followAsCopy} has not. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
         ChangelogReader entry = READER.get();
@@ -56,14 +49,14 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
         applyChangelog(batch, offset, length);
     }
 
-    /** Indexes about {@code maxIdCount} more of the ids from the changelog. */
-    public void extendIndex(long maxIdCount) {
-        ids.extendIndex(maxIdCount);
+    @Override
+    public void followAsCopy(long watermark, int maxWork) {
+        ids.extendIndex(maxWork / WORK_PER_ID);
     }
 
-    /** Indexes the rest of the ids from the changelog, as the first epoch does. */
-    public void buildIndex() {
-        ids.completeIndex();
+    @Override
+    public long getMaxPromotedBytes() {
+        return MAX_PROMOTED_BYTES;
     }
 
     @Override
@@ -72,12 +65,12 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void undoToWatermark(long watermark) {
+    public void undoToWatermark(long watermark, long rowTime) {
         if (watermark < releasedWatermark) {
             throw new IllegalArgumentException(
                     "cannot undo to watermark=" + watermark + " after the release of watermark=" + releasedWatermark);
         }
-        heldRecords.resetToWatermark(watermark);
+
         ids.undoFrom(watermark);
     }
 

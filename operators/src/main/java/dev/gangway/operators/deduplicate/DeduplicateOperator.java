@@ -1,73 +1,48 @@
 package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.RecordRouter;
 import dev.gangway.operators.StepCounts;
-import dev.gangway.operators.exception.ExceptionKeyGroup;
-import dev.gangway.operators.exception.ExceptionRecords;
-import dev.gangway.operators.exception.MissingKeyRows;
-import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.event.EventEdge;
+import dev.gangway.operators.event.EventRecords;
 import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.ExceptionRows;
-import dev.gangway.operators.format.Key;
 import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;
+import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.ReleasedRecords;
-import dev.gangway.operators.window.WindowRouter;
-import dev.gangway.protocol.job.JobSpec;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The deduplicate stage of one member and attempt. For each canonical copy it writes a unique row and a changelog
- * entry, routes a count to each window stage whose key it has, and reports the copy if it is late or lacks a key.
- */
-public final class DeduplicateOperator {
-    private final ExceptionRows lateRows;
-    private final MissingKeyRows missingKeyRows;
+/** For each canonical copy it writes a changelog entry and a unique row, and passes the event to its outgoing edge. */
+final class DeduplicateOperator implements StageOperator {
     private final boolean writesUniqueRows;
-    private final WindowRouter[] windowRouters;
+    private final EventEdge edge;
+    private final StepCounts counts;
     private final ReleasedRecords released = new ReleasedRecords();
     private final CanonicalCopies copies = new CanonicalCopies();
     private final RecordBatchWriter rowWriter = new RecordBatchWriter();
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
-    private final ByteWriter reportRecord = new ByteWriter(256);
-    private final Key reportedId = new Key();
-    private final StepCounts counts = new StepCounts();
     private long uniqueCount;
 
-    /** {@code combine} sums the on-time counts of each key, slide and step before they are routed. */
-    public DeduplicateOperator(JobSpec job, RecordRouter router, boolean combine) {
-        lateRows = new ExceptionRows(job.source().describeEventTime());
-        missingKeyRows = new MissingKeyRows(job);
-        writesUniqueRows =
-                Objects.requireNonNull(job.deduplicate(), "job.deduplicate").outputTopic() != null;
-
-        windowRouters = job.windows().stream()
-                .map(window -> new WindowRouter(job, window, router, combine))
-                .toArray(WindowRouter[]::new);
+    /** {@code counts} receives the late canonical copies and the dropped copies. */
+    DeduplicateOperator(boolean writesUniqueRows, EventEdge edge, StepCounts counts) {
+        this.writesUniqueRows = writesUniqueRows;
+        this.edge = edge;
+        this.counts = counts;
     }
 
-    /**
-     * Processes the held events of {@code group} whose effective time is below {@code watermark}.
-     *
-     * @param reports has the same key group, and is advanced to {@code watermark} afterwards
-     */
-    public void advanceWatermark(
-            DeduplicateKeyGroup group,
-            long watermark,
-            BatchSink uniqueRows,
-            BatchSink changelog,
-            ExceptionKeyGroup reports) {
-        if (!group.heldRecords.startRelease(watermark)) {
-            return;
-        }
-        rowWriter.start(uniqueRows, group.keyGroup, 0);
-        changelogWriter.start(changelog, group.keyGroup);
-        while (group.heldRecords.releaseNext(released)) {
-            copies.selectCopies(released, group.ids);
+    @Override
+    public void processRecords(
+            int keyGroup, PendingRecords input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
+        IdSet ids = ((DeduplicateKeyGroup) Objects.requireNonNull(state, "state")).ids;
+        rowWriter.start(rows, keyGroup, 0);
+        changelogWriter.start(changelog, keyGroup);
+        while (input.releaseNext(released)) {
+            copies.selectCopies(released, ids);
             int copyCount = copies.getCopyCount();
             for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-                writeCopy(copies.getRecordIndex(copyIndex), reports);
+                writeCopy(copies.getRecordIndex(copyIndex));
             }
             uniqueCount += copyCount;
             countDuplicates();
@@ -76,20 +51,19 @@ public final class DeduplicateOperator {
         changelogWriter.finishBatch();
     }
 
-    /** Routes the combined counts. Call it before each barrier. */
-    public void flushCounts() {
-        for (WindowRouter windowRouter : windowRouters) {
-            windowRouter.flushCounts();
-        }
+    @Override
+    public void flushRecords() {
+        edge.flushRecords();
     }
 
-    public long getUniqueCount() {
+    @Override
+    public long getRowCount() {
         return uniqueCount;
     }
 
-    /** The late canonical copies and the dropped copies. */
-    public StepCounts getCounts() {
-        return counts;
+    @Override
+    public long getMaxLatenessMs() {
+        return edge.getMaxLatenessMs();
     }
 
     private void countDuplicates() {
@@ -100,68 +74,21 @@ public final class DeduplicateOperator {
         }
     }
 
-    /** The largest distance of a late canonical copy behind its watermark, or 0. */
-    public long getMaxLatenessMs() {
-        return lateRows.getMaxLatenessMs();
-    }
-
-    private void writeCopy(int recordIndex, ExceptionKeyGroup reports) {
+    private void writeCopy(int recordIndex) {
         byte[] array = released.getArray();
         int record = released.getOffset(recordIndex);
+        int end = released.getEndOffset(recordIndex);
         long effectiveTime = released.getEffectiveTime(recordIndex);
         int idOffset = record + EventRecords.ID_OFFSET;
-        int position = EventRecords.findLatenessOffset(array, record);
-        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, position - idOffset);
-
-        long latenessMs = Bytes.getVarint(array, position);
-        position += Bytes.getVarintSize(latenessMs);
-        long eventTime = effectiveTime - latenessMs;
-        for (int windowIndex = 0; windowIndex < windowRouters.length; windowIndex++) {
-            int keyLength = Key.getEncodedLength(array, position);
-            if (Key.isMissing(array, position)) {
-                missingKeyRows.addMissingKey(windowIndex, array, position);
-            } else {
-                windowRouters[windowIndex].routeEvent(array, position, keyLength, eventTime, effectiveTime);
-            }
-            position += keyLength;
+        int latenessOffset = EventRecords.findLatenessOffset(array, record);
+        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, latenessOffset - idOffset);
+        if (Bytes.getVarint(array, latenessOffset) != 0) {
+            counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
         }
-        if (missingKeyRows.hasMissingKeys()) {
-            reportMissingKeys(array, record, Bytes.getLong(array, position), effectiveTime, reports);
-            position += Long.BYTES;
-        }
+        int valueOffset = edge.routeEvent(array, record, end);
         if (writesUniqueRows) {
             rowWriter.setTimestampMs(effectiveTime);
-            rowWriter.appendRow(null, array, position, released.getEndOffset(recordIndex) - position);
+            rowWriter.appendRow(null, array, valueOffset, end - valueOffset);
         }
-        if (latenessMs != 0) {
-            counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
-            reportLateCopy(array, record, eventTime, effectiveTime, reports);
-        }
-    }
-
-    private void reportLateCopy(
-            byte[] array, int record, long eventTime, long effectiveTime, ExceptionKeyGroup reports) {
-        ByteWriter row = lateRows.encodeLateRow(
-                reportedId.setEncoded(array, record + EventRecords.ID_OFFSET),
-                eventTime,
-                effectiveTime,
-                EventRecords.getPartition(array, record),
-                EventRecords.getInputOffset(array, record));
-        addReport(row, effectiveTime, reports);
-    }
-
-    private void reportMissingKeys(
-            byte[] array, int record, long partitionWatermark, long effectiveTime, ExceptionKeyGroup reports) {
-        ByteWriter row = missingKeyRows.takeRow(
-                reportedId.setEncoded(array, record + EventRecords.ID_OFFSET),
-                partitionWatermark,
-                EventRecords.getPartition(array, record),
-                EventRecords.getInputOffset(array, record));
-        addReport(row, effectiveTime, reports);
-    }
-
-    private void addReport(ByteWriter row, long effectiveTime, ExceptionKeyGroup reports) {
-        ExceptionRecords.encodeRecord(reportRecord, reportedId, effectiveTime, row);
-        reports.acceptRecord(reportRecord.getArray(), 0, reportRecord.getLength());
     }
 }

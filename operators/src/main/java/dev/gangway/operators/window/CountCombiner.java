@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Sums the on-time increments of each key and time interval. A sum has the time of its first increment, and sums are
  * drained in that order. Late increments keep their order but are not summed.
  *
- * <p>The state tables evict this one from the CPU cache in every epoch. So the index is only as large as the previous
+ * <p>The state tables evict this one from the CPU cache between barriers. So the index is only as large as the previous
  * round needed, and is cleared when a round starts, which loads it sequentially.
  */
 final class CountCombiner {
@@ -103,7 +103,7 @@ final class CountCombiner {
         discardIncrements();
     }
 
-    void discardIncrements() {
+    private void discardIncrements() {
         entries.clear();
         entryCount = 0;
     }

@@ -2,18 +2,18 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.CountRowEncoder;
+import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
-import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 
 /**
  * The state of one key group of a window stage, and the writer of its count rows. Its only input is the changelog that
- * {@link WindowInput} writes, live and in a restore alike. It visits only the window ends at which a count changes or a
+ * {@link WindowOperator} writes, live and in a restore alike. It visits only the window ends at which a count changes or a
  * row is due, so its work follows events and rows, not slides.
  */
-public final class WindowKeyGroup implements KeyGroupState {
+public final class WindowKeyGroup implements DeferredState {
     /**
      * Beyond this backlog, a batch is only copied, so that all work on it counts against the limit of
      * {@link #emitRows}.
@@ -23,6 +23,8 @@ public final class WindowKeyGroup implements KeyGroupState {
     /** Without rows to write, the window end moves in steps of about this size instead of one slide. */
     private static final long SUPPRESSED_STEP_MS = 64;
 
+    private static final long MAX_PROMOTED_BYTES = 4 << 20;
+
     private static final BatchSink NO_ROWS = (partition, batch, offset, length) -> {
         throw new IllegalStateException("a copy of keyGroup=" + partition + " wrote rows");
     };
@@ -30,6 +32,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     private final WindowScratch scratch = WindowScratch.getCurrent();
     private final int keyGroup;
     private final long largestSizeMs;
+    private final long historyMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
     private final CountRowEncoder rowEncoder;
@@ -66,6 +69,7 @@ public final class WindowKeyGroup implements KeyGroupState {
         }
         this.keyGroup = keyGroup;
         largestSizeMs = window.findLargestSizeMs();
+        historyMs = window.computeHistoryMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
         slide = new Slide(window.slideMs());
         rowEncoder = CountRowEncoder.createEncoder(job, window);
@@ -108,6 +112,7 @@ public final class WindowKeyGroup implements KeyGroupState {
      * stored batch, but still lets the entries expire that it counted earlier, so that {@link #releaseUndoHistory}
      * frees them.
      */
+    @Override
     public void followAsCopy(long watermark, int maxWork) {
         skipThrough(watermark);
         if (maxWork == 0) {
@@ -118,16 +123,11 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /** Declares that the rows with {@code window_end <= emittedThrough} exist already, and must not be written. */
-    public void skipThrough(long emittedThrough) {
+    private void skipThrough(long emittedThrough) {
         this.emittedThrough = Math.max(this.emittedThrough, emittedThrough);
     }
 
-    /**
-     * Writes rows in order of {@code window_end}. All changelog batches up to {@code watermark} must have been applied.
-     *
-     * @param maxWork the number of entries and rows after which the call stops, between two window ends
-     * @return true if all rows with {@code window_end <= watermark} are written
-     */
+    @Override
     public boolean emitRows(long watermark, int maxWork, BatchSink rows) {
         long workLimit = countWork() + maxWork;
         for (int batchCount = 0; pendingBatches.getFirstTime() < watermark; batchCount++) {
@@ -158,7 +158,7 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     /** Makes {@link #emitRows} continue with the first window end above {@code emittedThrough}. */
-    public void rewindEmission(long emittedThrough) {
+    private void rewindEmission(long emittedThrough) {
         long windowEnd = slide.findStart(emittedThrough);
         if (windowEnd < minWindowEnd) {
             throw new IllegalArgumentException("cannot rewind to emittedThrough=" + emittedThrough
@@ -173,12 +173,13 @@ public final class WindowKeyGroup implements KeyGroupState {
     }
 
     @Override
-    public void undoToWatermark(long watermark) {
-        rewindEmission(Math.min(emittedThrough, watermark));
+    public void undoToWatermark(long watermark, long rowTime) {
+        rewindEmission(Math.min(rowTime, watermark));
         pendingBatches.truncateFrom(watermark, scratch.entry);
         onTimeLog.truncateFrom(watermark);
         lateLog.truncateFrom(watermark);
         slidingWindow.seekCursors();
+        skipThrough(rowTime);
     }
 
     @Override
@@ -191,24 +192,29 @@ public final class WindowKeyGroup implements KeyGroupState {
         pendingBatches.removeBefore(Math.min(watermark, emittedThrough) - largestSizeMs);
     }
 
-    /** Every row with {@code window_end} up to the returned time is written. */
+    @Override
     public long getEmittedThrough() {
         return emittedThrough;
     }
 
-    /** The size of the applied entries for which {@link #emitRows} has work. */
+    @Override
     public long getPendingBytes() {
         return pendingBatches.getByteCount() + onTimeLog.countPendingBytes() + lateLog.countPendingBytes();
     }
 
-    /** The number of rows that this object has written, undone ones included. */
+    @Override
     public long getRowCount() {
         return rowCount;
     }
 
     @Override
+    public long getMaxPromotedBytes() {
+        return MAX_PROMOTED_BYTES;
+    }
+
+    @Override
     public long getHistoryMs() {
-        return largestSizeMs;
+        return historyMs;
     }
 
     @Override

@@ -6,11 +6,11 @@ import dev.gangway.operators.format.Key;
 import dev.gangway.protocol.job.JobSpec;
 
 /**
- * Routes events to the {@link WindowInput}s of one window stage. Combining keeps a hot key from overloading its owner.
+ * Routes events to the key groups of one window stage. Combining keeps a hot key from overloading its owner.
  *
  * <p>The shuffle record is the effective time (long), the {@link Increments} value (varint) and the key.
  */
-public final class WindowRouter {
+final class WindowRouter {
     static final int INCREMENT_OFFSET = Long.BYTES;
 
     private final RecordRouter router;
@@ -23,7 +23,7 @@ public final class WindowRouter {
     private final CombiningSampler sampler = new CombiningSampler();
     private final byte[] record = new byte[INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES + Key.MAX_ENCODED_BYTES];
 
-    public WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, boolean combine) {
+    WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, boolean combine) {
         this.router = router;
         this.combine = combine;
         stageId = window.stageId();
@@ -33,7 +33,7 @@ public final class WindowRouter {
     }
 
     /** Drops an event that is too late for every window. */
-    public void routeEvent(byte[] key, int keyOffset, int keyLength, long eventTime, long effectiveTime) {
+    void routeEvent(byte[] key, int keyOffset, int keyLength, long eventTime, long effectiveTime) {
         long slideStart = slide.findStart(effectiveTime);
         long increment = Increments.ONE_ON_TIME;
         if (eventTime < slideStart) {
@@ -56,16 +56,16 @@ public final class WindowRouter {
     }
 
     /** Routes the combined events. */
-    public void flushCounts() {
+    void flushCounts() {
         combiner.drainIncrements();
-        // Every epoch starts with a sample, so that a key that becomes hot is combined at once.
+        // Every barrier is followed by a sample, so that a key that becomes hot is combined at once.
         sampler.startSample();
     }
 
     private void routeIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength) {
         Bytes.putLong(record, 0, time);
-        int position = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
-        Bytes.copyPadded(key, keyOffset, record, position, keyLength);
-        router.routeRecord(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, position + keyLength);
+        int keyStart = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
+        Bytes.copyPadded(key, keyOffset, record, keyStart, keyLength);
+        router.routeRecord(stageId, Key.computeKeyGroup(keyHash, keyGroupCount), record, 0, keyStart + keyLength);
     }
 }

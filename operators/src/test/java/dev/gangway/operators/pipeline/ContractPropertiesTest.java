@@ -9,7 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** The rows equal those of a naive model, for any arrival order, epoch cuts, emission lag, undo and restore. */
+/** The rows equal those of a naive model, for any arrival order, barrier cuts, emission lag, undo and restore. */
 class ContractPropertiesTest {
     @Property(tries = 600, seed = "1", shrinking = ShrinkingMode.OFF)
     void matchesModelWithFewKeys(@ForAll Random random) {
@@ -27,11 +27,11 @@ class ContractPropertiesTest {
         long historyStart =
                 random.nextInt(5) == 0 ? events.get(events.size() / 3).effectiveTime() : Watermarks.MIN;
         Pipeline pipeline = new Pipeline(workload.job(), random.nextBoolean(), historyStart);
-        int maxEpochEvents = 2 + random.nextInt(events.size() / 8 + 1) + events.size() / 100;
+        int maxBarrierEvents = 2 + random.nextInt(events.size() / 8 + 1) + events.size() / 100;
         long watermark = Watermarks.MIN;
         int sentCount = 0;
         while (watermark < Watermarks.MAX) {
-            int index = countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents);
+            int index = countEventsBelow(events, watermark) + random.nextInt(maxBarrierEvents);
             watermark = index >= events.size()
                     ? Watermarks.MAX
                     : Math.max(
@@ -39,29 +39,29 @@ class ContractPropertiesTest {
                             Watermarks.roundDownToStep(
                                     events.get(index).effectiveTime() + random.nextInt(2 * Watermarks.STEP_MS)));
             int endIndex =
-                    Math.min(events.size(), countEventsBelow(events, watermark) + random.nextInt(maxEpochEvents));
+                    Math.min(events.size(), countEventsBelow(events, watermark) + random.nextInt(maxBarrierEvents));
             if (endIndex > sentCount) {
                 List<Event> arrivals = new ArrayList<>(events.subList(sentCount, endIndex));
                 Collections.shuffle(arrivals, random);
                 arrivals.forEach(pipeline::sendEvent);
                 sentCount = endIndex;
             }
-            runEpoch(pipeline, watermark, maxEpochEvents, random);
+            runBarrier(pipeline, watermark, maxBarrierEvents, random);
             if (random.nextInt(6) == 0) {
                 watermark = pipeline.restartAttempt(random);
                 sentCount = countEventsBelow(events, watermark);
             }
         }
-        pipeline.completeEpoch(Watermarks.MAX);
+        pipeline.completeBarrier(Watermarks.MAX);
         pipeline.assertResults(events);
     }
 
-    private static void runEpoch(Pipeline pipeline, long watermark, int maxEpochEvents, Random random) {
+    private static void runBarrier(Pipeline pipeline, long watermark, int maxBarrierEvents, Random random) {
         pipeline.advanceInputs(watermark);
-        for (WindowStage stage : pipeline.windowStages) {
+        for (WindowKeyGroups stage : pipeline.windowStages) {
             for (int keyGroup = 0; keyGroup < stage.groups.length; keyGroup++) {
                 for (int callCount = random.nextInt(3); callCount > 0; callCount--) {
-                    stage.emitRows(keyGroup, watermark, 1 + random.nextInt(4 * maxEpochEvents));
+                    stage.emitRows(keyGroup, watermark, 1 + random.nextInt(4 * maxBarrierEvents));
                 }
             }
         }

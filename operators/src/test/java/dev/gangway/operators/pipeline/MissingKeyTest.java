@@ -29,10 +29,10 @@ class MissingKeyTest {
         List<byte[]> records = Arrays.stream(values)
                 .map(value -> value.replace('\'', '"').getBytes(UTF_8))
                 .toList();
-        new SourceOperator(job, pipeline.eventRouter)
+        new SourceOperator(job, pipeline.executor.getSourceEdges())
                 .startReader(0, 0, 0)
                 .readBatches(InputBatches.createBatch(0, 1000, records), List.of(), 1000);
-        pipeline.completeEpoch(Watermarks.MAX);
+        pipeline.completeBarrier(Watermarks.MAX);
         return pipeline;
     }
 

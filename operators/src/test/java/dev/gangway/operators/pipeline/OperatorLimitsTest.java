@@ -5,9 +5,7 @@ import static dev.gangway.protocol.job.JobSpec.Emit.ON_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
-import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -21,14 +19,13 @@ class OperatorLimitsTest {
     private static final long START_TIME = 1_800_000_000_000L;
     private static final long YEAR_MS = 365L * 24 * 3600 * 1000;
 
-    private final MemoryAccount memory = MemoryAccount.createUnlimited();
     private final Random random = new Random(1);
 
     @Test
     void memoryLevelsOffAndIsFreedWhenIdle() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, 2000, Jobs.createWindow(1, ON_EVENT, 1, 500L, 2000L)));
-        DeduplicateKeyGroup ids = pipeline.deduplicateGroups[0];
-        WindowKeyGroup counts = pipeline.windowStages.get(0).groups[0];
+        KeyGroupState ids = pipeline.deduplicateGroups[0];
+        KeyGroupState counts = pipeline.windowStages.get(0).groups[0];
         int eventsPerMs = 25;
         long retainedCount = 2000L * eventsPerMs;
         long time = START_TIME;
@@ -38,12 +35,12 @@ class OperatorLimitsTest {
                 pipeline.sendEvent(Event.createOnTime(generateId(), key, time));
             }
             if (time % 25 == 0) {
-                pipeline.completeEpoch(time);
+                pipeline.completeBarrier(time);
                 assertThat(ids.getMemory().getUsedBytes()).isLessThan(40 * retainedCount);
                 assertThat(counts.getMemory().getUsedBytes()).isLessThan(24 * retainedCount);
             }
         }
-        pipeline.completeEpoch(time + 2001);
+        pipeline.completeBarrier(time + 2001);
         assertThat(ids.getIdCount()).isZero();
         assertThat(ids.getMemory().getUsedBytes()).isZero();
         assertThat(counts.getMemory().getUsedBytes()).isZero();
@@ -57,7 +54,7 @@ class OperatorLimitsTest {
         }
         for (long time = START_TIME + 10; time < START_TIME + 30_000; time += 25) {
             pipeline.sendEvent(Event.createOnTime(generateId(), "key" + time % 10_000, time));
-            pipeline.completeEpoch(time);
+            pipeline.completeBarrier(time);
         }
         assertThat(pipeline.deduplicateGroups[0].getMemory().getUsedBytes()).isBetween(1L, 20_000L);
         assertThat(pipeline.windowStages.get(0).groups[0].getMemory().getUsedBytes())
@@ -70,10 +67,11 @@ class OperatorLimitsTest {
         for (int index = 0; index < 20_000; index++) {
             pipeline.sendEvent(Event.createOnTime(generateId(), "hot", START_TIME + index % 200));
         }
-        pipeline.completeEpoch(START_TIME + 150);
-        pipeline.completeEpoch(START_TIME + 200);
-        assertThat(pipeline.routedCountRecords).isEqualTo(200 / Watermarks.STEP_MS);
-        assertThat(pipeline.deduplicateOperator.getUniqueCount()).isEqualTo(20_000);
+        pipeline.completeBarrier(START_TIME + 150);
+        pipeline.completeBarrier(START_TIME + 200);
+        assertThat(pipeline.executor.getRecordCount(1)).isEqualTo(200 / Watermarks.STEP_MS);
+        assertThat(pipeline.executor.getOperator(JobSpec.DEDUPLICATE_STAGE_ID).getRowCount())
+                .isEqualTo(20_000);
         assertThat(pipeline.windowStages.get(0).listRowsByKey().get("hot"))
                 .containsExactly(List.of(START_TIME + 100, 10_000L), List.of(START_TIME + 200, 20_000L));
     }
@@ -84,13 +82,10 @@ class OperatorLimitsTest {
         for (int index = 0; index < 20_000; index++) {
             pipeline.sendEvent(Event.createOnTime("hot", "key", START_TIME + index % 1001));
         }
-        pipeline.completeEpoch(START_TIME + 1000);
+        pipeline.completeBarrier(START_TIME + 1000);
         assertThat(pipeline.deduplicateGroups[0].getIdCount()).isEqualTo(1);
-        pipeline.completeEpoch(START_TIME + 1001);
-        assertThat(pipeline.deduplicateOperator
-                        .getCounts()
-                        .sumCountsBelow(Watermarks.MAX)
-                        .duplicate())
+        pipeline.completeBarrier(START_TIME + 1001);
+        assertThat(pipeline.executor.getCounts().sumCountsBelow(Watermarks.MAX).duplicate())
                 .isEqualTo(19_999);
     }
 
@@ -108,7 +103,7 @@ class OperatorLimitsTest {
     @Test
     void emitStopsAfterMaxWork() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 60_000L)));
-        WindowStage stage = pipeline.windowStages.get(0);
+        WindowKeyGroups stage = pipeline.windowStages.get(0);
         for (int index = 0; index < 5000; index++) {
             pipeline.sendEvent(Event.createOnTime(generateId(), "key", START_TIME + index));
         }
@@ -123,7 +118,7 @@ class OperatorLimitsTest {
     @Test
     void backlogOfBatchesIsUndoneAndEmittedInSlices() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 50L, 3000L)));
-        WindowStage stage = pipeline.windowStages.get(0);
+        WindowKeyGroups stage = pipeline.windowStages.get(0);
         List<Event> events = new ArrayList<>();
         for (int index = 0; index < 12_000; index++) {
             Event event = Event.createOnTime(generateId(), "key" + random.nextInt(500), START_TIME + index);
@@ -145,7 +140,7 @@ class OperatorLimitsTest {
         for (long rowCount = 0; !stage.emitRows(0, watermark, 300); rowCount = stage.groups[0].getRowCount()) {
             assertThat(stage.groups[0].getRowCount() - rowCount).isBetween(1L, 300L);
         }
-        pipeline.completeEpoch(Watermarks.MAX);
+        pipeline.completeBarrier(Watermarks.MAX);
         pipeline.assertResults(events.subList(0, 10_000));
     }
 
@@ -157,9 +152,10 @@ class OperatorLimitsTest {
             Event event = new Event("id", "key", START_TIME + delayMs, START_TIME + delayMs, 0, delayMs, false);
             events.add(event);
             pipeline.sendEvent(event);
-            pipeline.completeEpoch(event.effectiveTime() + 1);
+            pipeline.completeBarrier(event.effectiveTime() + 1);
         }
-        assertThat(pipeline.deduplicateOperator.getUniqueCount()).isEqualTo(3);
+        assertThat(pipeline.executor.getOperator(JobSpec.DEDUPLICATE_STAGE_ID).getRowCount())
+                .isEqualTo(3);
         pipeline.assertResults(events);
     }
 
@@ -170,8 +166,8 @@ class OperatorLimitsTest {
         for (int index = 0; index < 100_000; index++) {
             pipeline.sendEvent(Event.createOnTime(generateId(), "key", START_TIME + index % 100));
         }
-        pipeline.completeEpoch(START_TIME + 100);
-        DeduplicateKeyGroup restored = new DeduplicateKeyGroup(job, 0, memory);
+        pipeline.completeBarrier(START_TIME + 100);
+        KeyGroupState restored = pipeline.createDeduplicateGroup(0);
         assertThat(pipeline.idChangelog.getBatches()).hasSizeGreaterThan(2);
         for (RecordedTopic.Batch batch : pipeline.idChangelog.getBatches()) {
             restored.applyChangelog(batch.bytes(), 0, batch.bytes().length);
@@ -183,12 +179,12 @@ class OperatorLimitsTest {
     @Test
     void callsBehindTheWatermarkAreRefused() {
         Pipeline pipeline = new Pipeline(Jobs.createJob(1, 10, Jobs.createWindow(1, ON_EVENT, 1, 10L)));
-        pipeline.completeEpoch(100);
+        pipeline.completeBarrier(100);
         assertThatThrownBy(() -> pipeline.sendEvent(Event.createOnTime("id", "key", 99)))
                 .hasMessageContaining("effectiveTime=99");
-        assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undoToWatermark(99))
+        assertThatThrownBy(() -> pipeline.deduplicateGroups[0].undoToWatermark(99, 99))
                 .hasMessageContaining("watermark=99");
-        assertThatThrownBy(() -> pipeline.windowStages.get(0).groups[0].rewindEmission(99))
+        assertThatThrownBy(() -> pipeline.windowStages.get(0).groups[0].undoToWatermark(99, 99))
                 .hasMessageContaining("emittedThrough=99");
     }
 

@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.gangway.operators.RecordRouter;
-import dev.gangway.operators.deduplicate.DeduplicateKeyGroup;
-import dev.gangway.operators.deduplicate.DeduplicateOperator;
-import dev.gangway.operators.deduplicate.EventRouter;
-import dev.gangway.operators.exception.ExceptionKeyGroup;
+import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.ExceptionRows;
+import dev.gangway.operators.plan.JobPlan;
+import dev.gangway.operators.plan.LocalExecutor;
+import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -20,22 +20,20 @@ import java.util.List;
 import java.util.Random;
 
 /** The keyed stages of a job in one thread, with commits and restarts, driven as a worker drives them. */
-final class Pipeline implements RecordRouter {
+final class Pipeline implements LocalExecutor.Storage {
     private final MemoryAccount memory = MemoryAccount.createUnlimited();
-    final DeduplicateKeyGroup[] deduplicateGroups;
-    final List<WindowStage> windowStages;
+    final KeyGroupState[] deduplicateGroups;
+    final List<WindowKeyGroups> windowStages;
     final RecordedTopic uniqueRows = new RecordedTopic();
     final RecordedTopic idChangelog = new RecordedTopic();
     final RecordedTopic exceptionRows = new RecordedTopic();
-    DeduplicateOperator deduplicateOperator;
-    long routedCountRecords;
+    LocalExecutor executor;
 
     private final JobSpec job;
     private final boolean combine;
     private final long historyStart;
     private final DecodedEvent decoded;
-    private final ExceptionKeyGroup[] exceptionGroups;
-    EventRouter eventRouter;
+    private final JobPlan plan;
     private long watermark = Watermarks.MIN;
     private long committedWatermark = Watermarks.MIN;
 
@@ -48,25 +46,40 @@ final class Pipeline implements RecordRouter {
         this.combine = combine;
         this.historyStart = historyStart;
         decoded = new DecodedEvent(job.windows().size());
-        exceptionGroups = new ExceptionKeyGroup[job.maxParallelism()];
-        deduplicateGroups = new DeduplicateKeyGroup[job.deduplicate() == null ? 0 : job.maxParallelism()];
-        Arrays.setAll(deduplicateGroups, keyGroup -> new DeduplicateKeyGroup(job, keyGroup, memory));
+        plan = JobPlan.compileJob(job);
+        deduplicateGroups = new KeyGroupState[job.deduplicate() == null ? 0 : job.maxParallelism()];
+        Arrays.setAll(deduplicateGroups, this::createDeduplicateGroup);
         windowStages = job.windows().stream()
-                .map(window -> new WindowStage(job, window, historyStart))
+                .map(window -> new WindowKeyGroups(job, window, historyStart))
                 .toList();
-        createOperators();
+        executor = new LocalExecutor(plan, this, combine, memory);
     }
 
     @Override
-    public void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
-        if (stageId == EXCEPTIONS_STAGE_ID) {
-            exceptionGroups[keyGroup].acceptRecord(record, offset, length);
-        } else if (stageId == JobSpec.DEDUPLICATE_STAGE_ID) {
-            deduplicateGroups[keyGroup].acceptRecord(record, offset, length);
-        } else {
-            windowStages.get(stageId - 1).inputs[keyGroup].acceptRecord(record, offset, length);
-            routedCountRecords++;
-        }
+    public KeyGroupState openState(Stage stage, int keyGroup) {
+        return switch (stage.getStageId()) {
+            case JobSpec.EXCEPTIONS_STAGE_ID -> null;
+            case JobSpec.DEDUPLICATE_STAGE_ID -> deduplicateGroups[keyGroup];
+            default -> windowStages.get(stage.getStageId() - 1).groups[keyGroup];
+        };
+    }
+
+    @Override
+    public BatchSink getChangelog(Stage stage) {
+        return switch (stage.getStageId()) {
+            case JobSpec.EXCEPTIONS_STAGE_ID -> null;
+            case JobSpec.DEDUPLICATE_STAGE_ID -> idChangelog;
+            default -> windowStages.get(stage.getStageId() - 1).changelog;
+        };
+    }
+
+    @Override
+    public BatchSink getRows(Stage stage) {
+        return switch (stage.getStageId()) {
+            case JobSpec.EXCEPTIONS_STAGE_ID -> exceptionRows;
+            case JobSpec.DEDUPLICATE_STAGE_ID -> uniqueRows;
+            default -> windowStages.get(stage.getStageId() - 1).rows;
+        };
     }
 
     void sendEvent(Event event) {
@@ -79,7 +92,7 @@ final class Pipeline implements RecordRouter {
                             event.partition(),
                             event.offset(),
                             "");
-            eventRouter.onException(null, event.effectiveTime(), event.partition(), event.offset(), row);
+            executor.getSourceEdges().onException(null, event.effectiveTime(), event.partition(), event.offset(), row);
             return;
         }
         decoded.getId().setString(event.id());
@@ -89,30 +102,21 @@ final class Pipeline implements RecordRouter {
         decoded.setEventTimeMs(event.eventTime());
         byte[] value = event.formatValue().getBytes(UTF_8);
         decoded.setValue(value, 0, value.length);
-        eventRouter.onEvent(decoded, event.effectiveTime(), event.isLate(), event.partition(), event.offset());
+        executor.getSourceEdges()
+                .onEvent(decoded, event.effectiveTime(), event.isLate(), event.partition(), event.offset());
     }
 
-    /** Closes an epoch, but emits no count rows. */
+    /** Passes a barrier, but emits no count rows. */
     void advanceInputs(long watermark) {
         this.watermark = watermark;
-        eventRouter.flushCounts();
-        for (int keyGroup = 0; keyGroup < deduplicateGroups.length; keyGroup++) {
-            deduplicateOperator.advanceWatermark(
-                    deduplicateGroups[keyGroup], watermark, uniqueRows, idChangelog, exceptionGroups[keyGroup]);
-        }
-        if (deduplicateOperator != null) {
-            deduplicateOperator.flushCounts();
-        }
-        for (ExceptionKeyGroup group : exceptionGroups) {
-            group.advanceWatermark(watermark, exceptionRows);
-        }
-        windowStages.forEach(stage -> stage.advanceInputs(watermark));
+        executor.getSourceEdges().flushRecords();
+        plan.listStages().forEach(stage -> executor.advanceStage(stage, watermark, false));
     }
 
-    /** Closes an epoch, emits all of its rows, commits it and releases the state behind it. */
-    void completeEpoch(long watermark) {
+    /** Passes a barrier, emits all of its rows, commits it and releases the state behind it. */
+    void completeBarrier(long watermark) {
         advanceInputs(watermark);
-        for (WindowStage stage : windowStages) {
+        for (WindowKeyGroups stage : windowStages) {
             for (int keyGroup = 0; keyGroup < job.maxParallelism(); keyGroup++) {
                 assertThat(stage.emitRows(keyGroup, watermark, Integer.MAX_VALUE))
                         .isTrue();
@@ -125,12 +129,12 @@ final class Pipeline implements RecordRouter {
     void commitEpoch() {
         committedWatermark = watermark;
         List.of(uniqueRows, idChangelog, exceptionRows).forEach(RecordedTopic::commitBatches);
-        windowStages.forEach(WindowStage::commitEpoch);
+        windowStages.forEach(WindowKeyGroups::commitEpoch);
     }
 
     void releaseCommittedState() {
         Arrays.stream(deduplicateGroups).forEach(group -> group.releaseUndoHistory(committedWatermark));
-        windowStages.forEach(WindowStage::releaseCommittedState);
+        windowStages.forEach(WindowKeyGroups::releaseCommittedState);
     }
 
     /** Returns to the committed epoch and returns its watermark. Each key group is either undone or restored. */
@@ -141,11 +145,11 @@ final class Pipeline implements RecordRouter {
             if (random.nextInt(3) == 0) {
                 deduplicateGroups[keyGroup] = restoreDeduplicateGroup(keyGroup, random);
             } else {
-                deduplicateGroups[keyGroup].undoToWatermark(watermark);
+                deduplicateGroups[keyGroup].undoToWatermark(watermark, watermark);
             }
         }
         windowStages.forEach(stage -> stage.restartAttempt(watermark, random));
-        createOperators();
+        executor = new LocalExecutor(plan, this, combine, memory);
         return watermark;
     }
 
@@ -163,7 +167,7 @@ final class Pipeline implements RecordRouter {
                         .toList())
                 .isEqualTo(model.listExceptions().stream().sorted().toList());
         assertIncreasingTimestamps(idChangelog);
-        for (WindowStage stage : windowStages) {
+        for (WindowKeyGroups stage : windowStages) {
             assertThat(stage.listRowsByKey()).isEqualTo(model.listCountRows(stage.window, historyStart));
             assertIncreasingTimestamps(stage.changelog);
         }
@@ -184,14 +188,14 @@ final class Pipeline implements RecordRouter {
                 + " " + value.get("watermark");
     }
 
-    private DeduplicateKeyGroup restoreDeduplicateGroup(int keyGroup, Random random) {
-        DeduplicateKeyGroup group = new DeduplicateKeyGroup(job, keyGroup, memory);
+    private KeyGroupState restoreDeduplicateGroup(int keyGroup, Random random) {
+        KeyGroupState group = createDeduplicateGroup(keyGroup);
         for (RecordedTopic.Batch batch : idChangelog.listBatchesAfter(keyGroup, watermark - group.getHistoryMs())) {
             group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
             if (random.nextInt(8) == 0) {
-                group.buildIndex();
+                group.followAsCopy(batch.getTimestamp(), Integer.MAX_VALUE);
             } else if (random.nextInt(4) == 0) {
-                group.extendIndex(1);
+                group.followAsCopy(batch.getTimestamp(), 4);
             }
             if (random.nextBoolean()) {
                 group.releaseUndoHistory(Math.min(watermark, batch.getTimestamp()));
@@ -200,9 +204,7 @@ final class Pipeline implements RecordRouter {
         return group;
     }
 
-    private void createOperators() {
-        eventRouter = new EventRouter(job, this);
-        deduplicateOperator = job.deduplicate() == null ? null : new DeduplicateOperator(job, this, combine);
-        Arrays.setAll(exceptionGroups, keyGroup -> new ExceptionKeyGroup(keyGroup, memory));
+    KeyGroupState createDeduplicateGroup(int keyGroup) {
+        return plan.findStage(JobSpec.DEDUPLICATE_STAGE_ID).createState(keyGroup, Watermarks.MIN, memory);
     }
 }

@@ -37,7 +37,11 @@ public record Deployment(
     public static final int NO_TOPIC = -1;
     public static final int NO_MEMBER = -1;
 
+    /** Also finds the stage of {@link JobSpec#EXCEPTIONS_STAGE_ID}, which has no changelog and no standbys. */
     public Stage findStage(int stageId) {
+        if (stageId == JobSpec.EXCEPTIONS_STAGE_ID) {
+            return new Stage(stageId, exceptionsTopicId, NO_TOPIC, Watermarks.MIN, exceptionOwners, new int[0]);
+        }
         return stages.stream()
                 .filter(stage -> stage.stageId() == stageId)
                 .findFirst()

@@ -25,6 +25,10 @@ public record JobSpec(
         List<OutputRetention> outputRetentions) {
     public static final int DEDUPLICATE_STAGE_ID = 0;
     public static final int MAX_STAGE_ID = 254;
+
+    /** The stage of the exception rows. Its key groups have the owners of the job's first keyed stage. */
+    public static final int EXCEPTIONS_STAGE_ID = 255;
+
     public static final int MAX_KEY_GROUPS = 4096;
     public static final int MAX_KEY_BYTES = 256;
     public static final long MAX_DURATION_MS = 3650 * 86_400_000L;
@@ -69,7 +73,7 @@ public record JobSpec(
     /** How much input before a time can affect the rows from that time on. */
     public long computeReadBackMs() {
         return computeIdReadBackMs()
-                + windows.stream().mapToLong(Window::findLargestSizeMs).max().orElse(0);
+                + windows.stream().mapToLong(Window::computeHistoryMs).max().orElse(0);
     }
 
     /** How much input before a time can affect which copies from that time on are canonical. */
@@ -187,14 +191,19 @@ public record JobSpec(
             return Collections.max(sizesMs);
         }
 
+        /** The rows from a time on depend on the stage's changelog from this much earlier. */
+        public long computeHistoryMs() {
+            return findLargestSizeMs();
+        }
+
         /** The earliest start of a window whose row has a time ({@code window_end - 1}) of at least {@code rowTime}. */
         public long findWindowStart(long rowTime) {
-            return Math.max(Watermarks.MIN, rowTime + 1 - findLargestSizeMs());
+            return Math.max(Watermarks.MIN, rowTime + 1 - computeHistoryMs());
         }
 
         /** The inverse of {@link #findWindowStart}. */
         public long findRowTime(long windowStart) {
-            return windowStart == Watermarks.MIN ? Watermarks.MIN : windowStart + findLargestSizeMs() - 1;
+            return windowStart == Watermarks.MIN ? Watermarks.MIN : windowStart + computeHistoryMs() - 1;
         }
 
         public Window replaceStageId(int newStageId) {

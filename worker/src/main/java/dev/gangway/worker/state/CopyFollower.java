@@ -44,7 +44,7 @@ public final class CopyFollower {
         KeyGroupReplica openCopy(KeyGroupId id);
 
         /** The size below which the copy only stores its entries. A larger one is ready to take over at once. */
-        long getMaxStoredBytes(KeyGroupId id);
+        long getMaxStoredBytes(KeyGroupReplica copy);
 
         /** Copies get the entries below this watermark. */
         long getCommittedWatermark();
@@ -131,7 +131,7 @@ public final class CopyFollower {
             slice.add(batch);
             byteCount += batch.length;
         }
-        replica.followBatches(slice, policy.getMaxStoredBytes(replica.getId()));
+        replica.followBatches(slice, policy.getMaxStoredBytes(replica));
         long workNs = loop.getNanoTime() - startNs;
         sliceBytes = Math.max(MIN_SLICE_BYTES, Math.min(MAX_SLICE_BYTES, byteCount * SLICE_NS / Math.max(1, workNs)));
         if (batches.hasNext() || continues) {

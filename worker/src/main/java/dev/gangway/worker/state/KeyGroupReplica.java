@@ -1,7 +1,7 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogBatches;
-import dev.gangway.operators.state.KeyGroupState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
@@ -9,35 +9,33 @@ import java.util.List;
 /**
  * The in-memory state of one key group with its version. It outlives attempts.
  *
- * <p>Invariant: the state holds exactly the changelog entries with an effective time below {@code appliedThrough}.
+ * <p>Invariant: the state has exactly the changelog entries with an effective time below {@code appliedThrough}.
  * Those below {@code committedThrough} are known to be committed. Every attempt computes the same state.
  */
-public abstract class KeyGroupReplica {
+public final class KeyGroupReplica {
     /** A few times the work that new batches cause, so that a backlog of stored ones shrinks without a pause. */
     private static final long COPY_WORK_PER_BYTE = 2;
 
     private static final long MIN_COPY_WORK = 1 << 14;
 
     private final KeyGroupId id;
+    private final KeyGroupState state;
     private long appliedThrough = Watermarks.MIN;
     private long committedThrough = Watermarks.MIN;
     private long releasedThrough = Watermarks.MIN;
-    /** The replica has never held the entries that only output up to this position depends on. */
+    /** The replica has never had the entries that only output up to this position depends on. */
     private long startPosition = Watermarks.MIN;
 
     private boolean storesOnly = true;
 
-    KeyGroupReplica(KeyGroupId id) {
+    KeyGroupReplica(KeyGroupId id, KeyGroupState state) {
         this.id = id;
+        this.state = state;
     }
 
-    public abstract KeyGroupState getState();
-
-    /** Drops the effects of everything at or after {@code watermark}; output resumes after {@code position}. */
-    abstract void undoState(long watermark, long position);
-
-    /** Indexes or counts stored entries of a copy, with about {@code maxWork} visits of an entry. */
-    abstract void followAppliedBatches(int maxWork);
+    public KeyGroupState getState() {
+        return state;
+    }
 
     public KeyGroupId getId() {
         return id;
@@ -47,7 +45,7 @@ public abstract class KeyGroupReplica {
         return appliedThrough;
     }
 
-    /** Ignores the entries that the state already holds. */
+    /** Ignores the entries that the state already has. */
     public void applyBatch(byte[] batch) {
         addBatch(batch, false);
     }
@@ -59,14 +57,15 @@ public abstract class KeyGroupReplica {
      */
     void followBatches(List<byte[]> batches, long maxStoredBytes) {
 
-        storesOnly &= getState().getMemory().getUsedBytes() < maxStoredBytes;
+        storesOnly &= state.getMemory().getUsedBytes() < maxStoredBytes;
         long byteCount = 0;
         for (byte[] batch : batches) {
             addBatch(batch, true);
             byteCount += batch.length;
         }
 
-        followAppliedBatches(
+        state.followAsCopy(
+                appliedThrough,
                 storesOnly ? 0 : (int) Math.min(Integer.MAX_VALUE, MIN_COPY_WORK + COPY_WORK_PER_BYTE * byteCount));
         markCommitted(appliedThrough, appliedThrough);
     }
@@ -74,15 +73,15 @@ public abstract class KeyGroupReplica {
     private void addBatch(byte[] batch, boolean storeOnly) {
         for (byte[] slice : ChangelogBatches.sliceBatch(batch, appliedThrough, Long.MAX_VALUE)) {
             if (storeOnly) {
-                getState().storeChangelog(slice, 0, slice.length);
+                state.storeChangelog(slice, 0, slice.length);
             } else {
-                getState().applyChangelog(slice, 0, slice.length);
+                state.applyChangelog(slice, 0, slice.length);
             }
             appliedThrough = ChangelogBatches.getTimestamp(slice);
         }
     }
 
-    /** Records that the state holds every entry below {@code watermark}. */
+    /** Records that the state has every entry below {@code watermark}. */
     public void markApplied(long watermark) {
         appliedThrough = Math.max(appliedThrough, watermark);
     }
@@ -95,13 +94,13 @@ public abstract class KeyGroupReplica {
     public void markCommitted(long watermark, long position) {
         committedThrough = Math.min(appliedThrough, watermark);
         releasedThrough = Math.max(releasedThrough, Math.min(appliedThrough, position));
-        getState().releaseUndoHistory(releasedThrough);
+        state.releaseUndoHistory(releasedThrough);
     }
 
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
     void startAt(long position) {
         startPosition = position;
-        resetVersion(Math.max(Watermarks.MIN, position - getState().getHistoryMs()), position);
+        resetVersion(Math.max(Watermarks.MIN, position - state.getHistoryMs()), position);
     }
 
     boolean isCommitted() {
@@ -117,7 +116,7 @@ public abstract class KeyGroupReplica {
         long watermark = Math.min(base.watermark(), appliedThrough);
         if (position < startPosition
                 || Math.min(watermark, position) < releasedThrough
-                || watermark < position - getState().getHistoryMs()) {
+                || watermark < position - state.getHistoryMs()) {
             return false;
         }
         resetVersion(watermark, position);
@@ -129,7 +128,7 @@ public abstract class KeyGroupReplica {
     }
 
     private void resetVersion(long watermark, long position) {
-        undoState(watermark, position);
+        state.undoToWatermark(watermark, position);
         appliedThrough = watermark;
         committedThrough = watermark;
     }

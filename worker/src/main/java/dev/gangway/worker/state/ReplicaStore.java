@@ -1,13 +1,15 @@
 package dev.gangway.worker.state;
 
+import dev.gangway.operators.plan.JobPlan;
+import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,13 +134,10 @@ public final class ReplicaStore {
     }
 
     private KeyGroupReplica createReplica(Deployment deployment, KeyGroupId id, long position) {
-        KeyGroupReplica replica = id.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
-                ? new DeduplicateReplica(id, deployment.spec(), memory)
-                : new WindowReplica(
-                        id,
-                        deployment.spec(),
-                        deployment.findStage(id.stageId()).historyStart(),
-                        memory);
+        KeyGroupState state = JobPlan.compileJob(deployment.spec())
+                .findStage(id.stageId())
+                .createState(id.keyGroup(), deployment.findStage(id.stageId()).historyStart(), memory);
+        KeyGroupReplica replica = new KeyGroupReplica(id, Objects.requireNonNull(state, "state"));
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));
         return replica;

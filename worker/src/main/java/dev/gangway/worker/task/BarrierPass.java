@@ -1,7 +1,7 @@
 package dev.gangway.worker.task;
 
 /**
- * One pass of a task over its key groups, up to the newest barrier at the start of the pass. Barriers that arrive
+ * One pass over the key groups of a round, up to the newest barrier at the start of the pass. Barriers that arrive
  * meanwhile share the next pass, so a busy member does fewer and larger ones.
  */
 final class BarrierPass {

@@ -1,6 +1,5 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.deduplicate.DeduplicateOperator;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -14,8 +13,7 @@ final class EpochReporter {
 
     private final TaskContext context;
     private final SourceTask source;
-    private final DeduplicateTask deduplicate;
-    private final WindowTask windows;
+    private final PlanTasks stages;
     private final BarrierStopwatch stopwatch;
     /** The answers that may yet be committed, oldest first. */
     private final ArrayDeque<NodeMessage.EpochPrepared> reports = new ArrayDeque<>();
@@ -23,16 +21,10 @@ final class EpochReporter {
     private long preparedWatermark;
     private long committedWatermark;
 
-    EpochReporter(
-            TaskContext context,
-            SourceTask source,
-            DeduplicateTask deduplicate,
-            WindowTask windows,
-            BarrierStopwatch stopwatch) {
+    EpochReporter(TaskContext context, SourceTask source, PlanTasks stages, BarrierStopwatch stopwatch) {
         this.context = context;
         this.source = source;
-        this.deduplicate = deduplicate;
-        this.windows = windows;
+        this.stages = stages;
         this.stopwatch = stopwatch;
         committedWatermark = context.getDeployment().base().watermark();
         preparedWatermark = committedWatermark;
@@ -43,19 +35,17 @@ final class EpochReporter {
         preparedWatermark = Math.max(preparedWatermark, request.watermark());
         long durableWatermark = findDurableWatermark();
         RecordCounts counts = source.getOperator().getCounts().sumCountsBelow(preparedWatermark);
-        DeduplicateOperator operator = deduplicate.getOperator();
+
         NodeMessage.EpochPrepared report = new NodeMessage.EpochPrepared(
                 request.attempt(),
                 context.getMemberIndex(),
                 request.epoch(),
                 preparedWatermark,
                 durableWatermark,
-                !deduplicate.isRestoring() && source.awaitsInput(durableWatermark),
+                !stages.isRestoring() && source.awaitsInput(durableWatermark),
                 source.takeCheckpoints(preparedWatermark, request.epoch()),
-                windows.listEmitPositions(preparedWatermark),
-                operator == null
-                        ? counts
-                        : counts.addCounts(operator.getCounts().sumCountsBelow(preparedWatermark)),
+                stages.listEmitPositions(preparedWatermark),
+                counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),
                 source.getDeletedThroughMs(),
                 stopwatch.takeSlowestTrace());
         if (reports.size() == MAX_REPORT_COUNT) {
@@ -67,7 +57,7 @@ final class EpochReporter {
 
     /** The member permits a commit at this watermark. */
     long findDurableWatermark() {
-        long time = Math.min(deduplicate.findDurableTime(), windows.findDurableTime());
+        long time = stages.findDurableTime();
         return Math.max(preparedWatermark, Watermarks.roundDownToStep(time));
     }
 
@@ -84,8 +74,8 @@ final class EpochReporter {
             NodeMessage.EpochPrepared report = reports.remove();
             // A new leader may reuse the epoch number of an answer that its predecessor did not commit.
             if (report.epoch() == request.committedEpoch() && report.watermark() == committedWatermark) {
-                deduplicate.markCommitted(committedWatermark);
-                windows.markCommitted(committedWatermark, report.emitPositions());
+
+                stages.markCommitted(committedWatermark, report.emitPositions());
             }
         }
     }

@@ -1,6 +1,6 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
@@ -8,7 +8,6 @@ import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import dev.gangway.shuffle.Shuffle;
 import dev.gangway.shuffle.ShuffleConfig;
@@ -24,17 +23,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tasks of one attempt on one data loop. Transitions: PREPARED to RUNNING, and either to CLOSED.
  *
- * <p>A barrier passes through the member in four steps, and many barriers overlap:
+ * <p>A barrier passes through the member in three steps, and many barriers overlap:
  *
  * <ol>
  *   <li>The source sends it into round 0 when its watermark has reached the next multiple of the barrier interval.
- *   <li>Round 0 delivers the minimum over all members. Deduplication releases the records below it, and sends it into
- *       round 1.
- *   <li>Round 1 delivers the minimum. The windows append their input and write their rows.
+ *   <li>Each round of the {@link JobPlan} delivers the minimum over all members. Its stages process the records below
+ *       it, and send it into the next round.
  *   <li>Each shard shows its rows as soon as it has synced them.
  * </ol>
  *
- * A job without deduplication, or without windows, has no round 1. The coordinator takes no part: it commits epochs
+ *  The coordinator takes no part: it commits epochs
  * behind these steps, through the {@link EpochReporter}.
  */
 public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberScheduler.Schedulable {
@@ -53,15 +51,14 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     private final Deployment deployment;
     private final int memberIndex;
     private final Consumer<NodeMessage.AttemptReport> reports;
-    private final boolean hasSecondRound;
+    private final JobPlan plan;
     private final Shuffle shuffle;
     private final OutputAppender appender;
     private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
     private final EpochReporter epochs;
     private final SourceTask source;
-    private final DeduplicateTask deduplicate;
-    private final WindowTask windows;
+    private final PlanTasks stages;
     private final MemberMeter meter;
     private final MemberScheduler.Registration registration;
     private State state = State.PREPARED;
@@ -79,8 +76,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         this.deployment = deployment;
         this.memberIndex = memberIndex;
         this.reports = reports;
-        hasSecondRound = deployment.spec().deduplicate() != null
-                && !deployment.spec().windows().isEmpty();
+        plan = JobPlan.compileJob(deployment.spec());
         List<Address> addresses =
                 deployment.members().stream().map(Deployment.Member::address).toList();
         MemberBudget budget = new MemberBudget(services.memoryLimitBytes(), addresses.size());
@@ -89,7 +85,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 memberIndex,
                 addresses,
                 services.experiments().chooseCells(addresses),
-                hasSecondRound ? 2 : 1,
+                plan.getRounds().size(),
                 deployment.base().watermark(),
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
@@ -104,17 +100,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         stopwatch = new BarrierStopwatch(services.loop());
 
         source = new SourceTask(this, stopwatch, budget);
-        deduplicate = new DeduplicateTask(this, changelog, replicas);
-        windows = new WindowTask(this, changelog, replicas);
-        epochs = new EpochReporter(this, source, deduplicate, windows, stopwatch);
-        meter = new MemberMeter(memberIndex, source, deduplicate, windows);
+        stages = new PlanTasks(this, changelog, stopwatch, replicas);
+        epochs = new EpochReporter(this, source, stages, stopwatch);
+        meter = new MemberMeter(memberIndex, source, stages);
         registration = services.scheduler().registerMember(this);
     }
 
     public void start() {
         if (state == State.PREPARED) {
             state = State.RUNNING;
-            deduplicate.start();
+            stages.start();
             source.start();
             schedulePoll();
         }
@@ -146,7 +141,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Whether the member restores ids or drains a backlog, and so has no time for standby copies. */
     @Override
     public boolean isCatchingUp() {
-        return deduplicate.isRestoring()
+        return stages.isRestoring()
                 || source.getPartitions().stream().anyMatch(partition -> partition.getLag() > MAX_STEADY_LAG);
     }
 
@@ -166,7 +161,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     public NodeMessage.MemberProgress readProgress(@Nullable MemberMetrics metrics) {
         long watermark = epochs.findDurableWatermark();
         long nowNs = services.loop().getNanoTime();
-        if (!deduplicate.isRestoring() && source.awaitsInput(watermark)) {
+        if (!stages.isRestoring() && source.awaitsInput(watermark)) {
             lastProgressNs = nowNs;
         }
         return new NodeMessage.MemberProgress(
@@ -176,24 +171,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 TimeUnit.NANOSECONDS.toMillis(nowNs - lastProgressNs),
                 listAwaitedNodes(watermark),
                 shuffle.countCompleteHops(watermark),
-                deduplicate.isRestoring(),
+                stages.isRestoring(),
                 metrics);
     }
 
     @Override
     public void onRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
         try {
-            holdRecord(stageId, keyGroup, record, offset, length);
+            stages.acceptRecord(stageId, keyGroup, record, offset, length);
         } catch (StateLimitException error) {
             failPermanently(error.getReason());
-        }
-    }
-
-    private void holdRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
-        switch (stageId) {
-            case JobSpec.DEDUPLICATE_STAGE_ID -> deduplicate.acceptEvent(keyGroup, record, offset, length);
-            case RecordRouter.EXCEPTIONS_STAGE_ID -> deduplicate.acceptException(keyGroup, record, offset, length);
-            default -> windows.acceptRecord(stageId, keyGroup, record, offset, length);
         }
     }
 
@@ -202,11 +189,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         if (round == SourceTask.ROUND) {
             stopwatch.finishStep(EpochStep.FIRST_SHUFFLE, watermark);
             source.advanceJobWatermark(watermark);
-            deduplicate.addBarrier(watermark);
+
         } else {
             stopwatch.finishStep(EpochStep.SECOND_SHUFFLE, watermark);
-            windows.addBarrier(watermark);
         }
+        stages.addBarrier(round, watermark);
         schedulePoll();
     }
 
@@ -235,6 +222,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     @Override
     public Deployment getDeployment() {
         return deployment;
+    }
+
+    @Override
+    public JobPlan getPlan() {
+        return plan;
     }
 
     @Override
@@ -293,35 +285,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         return nowNs - startNs >= quantumNs;
     }
 
-    /** The oldest barrier comes first, and lagging key groups get the time that remains. Returns false when idle. */
+    /** Returns false when idle. */
     private boolean runOperatorSlice() {
-        if (windows.isReady()) {
-            if (windows.runSlice()) {
-                stopwatch.finishStep(EpochStep.WINDOWS, windows.getWatermark());
-                appender.flushRanges();
-                timeDurableRows();
-            }
-        } else if (deduplicate.isReady(hasSecondRound)) {
-            if (deduplicate.runSlice()) {
-                finishDeduplication(deduplicate.getWatermark());
-            }
-        } else if (!deduplicate.isRestoring() && windows.runBackgroundSlice()) {
-            // The whole group waits for the ids, so their restore has the loop to itself.
+        PlanTasks.Progress progress = stages.runSlice();
+        if (progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges();
-        } else {
-            return false;
+            timeDurableRows();
+        } else if (progress == PlanTasks.Progress.PARTIAL) {
+            appender.flushFullRequests();
         }
-        appender.flushFullRequests();
-        return true;
-    }
-
-    private void finishDeduplication(long watermark) {
-        stopwatch.finishStep(EpochStep.DEDUPLICATE, watermark);
-        if (hasSecondRound) {
-            shuffle.sendBarrier(DeduplicateTask.ROUND, watermark);
-        } else {
-            windows.addBarrier(watermark);
-        }
+        return progress != PlanTasks.Progress.NONE;
     }
 
     private void handleAppended() {
@@ -330,18 +303,18 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     private void timeDurableRows() {
-        stopwatch.finishStep(EpochStep.APPEND, Math.min(epochs.findDurableWatermark(), windows.findVisibleTime()));
+        stopwatch.finishStep(EpochStep.APPEND, Math.min(epochs.findDurableWatermark(), stages.findVisibleTime()));
     }
 
     /** The nodes that keep the durable watermark at {@code watermark}. */
     private List<String> listAwaitedNodes(long watermark) {
-        if (windows.getWatermark() > watermark || !appender.isWritable()) {
+        if (stages.getWatermark() > watermark || !appender.isWritable()) {
             return services.log().listAwaitedNodes(appender);
         }
         if (source.getSentWatermark() <= watermark && shuffle.isWritable(SourceTask.ROUND)) {
             return services.log().listAwaitedNodes(source);
         }
-        if (deduplicate.isRestoring()) {
+        if (stages.isRestoring()) {
             return services.log().listAwaitedNodes(changelog);
         }
         return Arrays.stream(shuffle.listAwaitedMembers(watermark))

@@ -1,7 +1,8 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
-import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.operators.stage.Stage;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.shuffle.Shuffle;
 
 /**
@@ -10,14 +11,15 @@ import dev.gangway.shuffle.Shuffle;
 final class ShuffleRouter implements RecordRouter {
     private final Shuffle shuffle;
     private final int round;
-    private final int[][] ownersByStageId = new int[EXCEPTIONS_STAGE_ID + 1][];
+    private final int[][] ownersByStageId = new int[JobSpec.EXCEPTIONS_STAGE_ID + 1][];
 
     ShuffleRouter(TaskContext context, int round) {
         shuffle = context.getShuffle();
         this.round = round;
-        Deployment deployment = context.getDeployment();
-        deployment.stages().forEach(stage -> ownersByStageId[stage.stageId()] = stage.keyGroupOwners());
-        ownersByStageId[EXCEPTIONS_STAGE_ID] = deployment.exceptionOwners();
+        for (Stage stage : context.getPlan().listStages()) {
+            ownersByStageId[stage.getStageId()] =
+                    context.getDeployment().findStage(stage.getStageId()).keyGroupOwners();
+        }
     }
 
     @Override

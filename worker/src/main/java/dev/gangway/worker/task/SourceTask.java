@@ -1,6 +1,6 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.deduplicate.EventRouter;
+import dev.gangway.operators.event.EventRouter;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.cluster.Deployment;
@@ -66,7 +66,7 @@ final class SourceTask {
         this.context = context;
         deployment = context.getDeployment();
         log = context.getServices().log();
-        router = new EventRouter(deployment.spec(), new ShuffleRouter(context, ROUND));
+        router = context.getPlan().createSourceEdges(new ShuffleRouter(context, ROUND));
         operator = new SourceOperator(deployment.spec(), router, budget.computePushedInputBytes());
         operator.getCounts().setStartMs(deployment.bounds().startMs());
         barriers = new BarrierPacer(
@@ -181,7 +181,7 @@ final class SourceTask {
     private void sendBarrier() {
         long previousWatermark = getSentWatermark();
         if (unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
-            router.flushCounts();
+            router.flushRecords();
             stopwatch.startBarrier(previousWatermark, getSentWatermark());
             context.getShuffle().sendBarrier(ROUND, getSentWatermark());
         }

@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.shuffle.Shuffle;
@@ -9,6 +10,8 @@ import dev.gangway.worker.state.KeyGroupId;
 /** What the tasks of one member need from it. */
 interface TaskContext {
     Deployment getDeployment();
+
+    JobPlan getPlan();
 
     int getMemberIndex();
 

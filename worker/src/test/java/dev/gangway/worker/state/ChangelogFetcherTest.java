@@ -39,8 +39,7 @@ class ChangelogFetcherTest {
                 10,
                 Deployment.Bounds.UNBOUNDED,
                 base);
-        KeyGroupReplica replica = new WindowReplica(
-                new KeyGroupId(1, 0), deployment.spec(), Watermarks.MIN, MemoryAccount.createUnlimited());
+        KeyGroupReplica replica = KeyGroupReplicaTest.createReplica(MemoryAccount.createUnlimited());
         List<ChangelogFetcher.Result> results = new ArrayList<>();
 
         new ChangelogFetcher(environment.loop(), log, deployment).fetchBatches(replica, 2_000, results::add);

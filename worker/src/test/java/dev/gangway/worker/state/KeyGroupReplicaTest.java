@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.operators.window.WindowStage;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -36,12 +37,18 @@ class KeyGroupReplicaTest {
                     1, "key", List.of(500L), List.of("count"), 100, JobSpec.Emit.ON_EVENT, "counts")),
             "exceptions");
 
+    static KeyGroupReplica createReplica(MemoryAccount memory) {
+        return new KeyGroupReplica(
+                new KeyGroupId(1, 0),
+                new WindowStage(JOB, JOB.windows().get(0)).createState(0, Watermarks.MIN, memory));
+    }
+
     /** 10,000 distinct keys in the history take about 70 KB as batches, and 500 KB with their counts. */
     @ParameterizedTest
     @CsvSource({"1000000, 40000, 150000", "40000, 300000, 1000000"})
     void copyCountsItsEntriesOnlyIfItIsTooLargeToStoreThem(long maxStoredBytes, long minBytes, long maxBytes) {
         MemoryAccount memory = MemoryAccount.createUnlimited().createChild();
-        WindowReplica replica = new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, memory);
+        KeyGroupReplica replica = createReplica(memory);
         replica.startAt(0);
         ChangelogWriter writer = new ChangelogWriter();
         writer.start(
@@ -62,8 +69,7 @@ class KeyGroupReplicaTest {
 
     @Test
     void preloadCannotContinueFromAnEarlierEmitPosition() {
-        WindowReplica replica =
-                new WindowReplica(new KeyGroupId(1, 0), JOB, Watermarks.MIN, MemoryAccount.createUnlimited());
+        KeyGroupReplica replica = createReplica(MemoryAccount.createUnlimited());
         replica.startAt(2_000);
         var base = new Deployment.CommittedEpoch(1, 10, 2_000, List.of(), List.of());
 

@@ -2,8 +2,8 @@ package dev.gangway.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.deduplicate.EventRouter;
 import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.job.JobSpec;
@@ -62,9 +62,8 @@ final class FetchedInputTest {
         List<String> records = new ArrayList<>();
         SourceOperator operator = new SourceOperator(
                 JOB,
-                new EventRouter(
-                        JOB,
-                        (stageId, keyGroup, record, offset, length) ->
+                JobPlan.compileJob(JOB)
+                        .createSourceEdges((stageId, keyGroup, record, offset, length) ->
                                 records.add(HexFormat.of().formatHex(record, offset, offset + length))));
         ByteBuf payload = Unpooled.buffer();
         List<PartitionReader> readers = new ArrayList<>();

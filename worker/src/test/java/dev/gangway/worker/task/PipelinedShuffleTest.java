@@ -48,23 +48,23 @@ final class PipelinedShuffleTest {
     @Test
     void downstreamTaskReceivesARecordWhileUpstreamRunsAndTheEpochIsOpen() {
         startLog();
-        ReplicaStore downstreamState = new ReplicaStore(MemoryAccount.createUnlimited());
-        GroupMember downstream = prepareMember(1, downstreamState);
-        GroupMember upstream = prepareMember(0, new ReplicaStore(MemoryAccount.createUnlimited()));
+
+        GroupMember downstream = prepareMember(1);
+        GroupMember upstream = prepareMember(0);
         downstream.start();
         simulator.runFor(Duration.ofSeconds(1));
-        long emptyBytes = downstreamState.getMemoryBytes();
+        long emptyBytes = downstream.getMemory().getUsedBytes();
 
         upstream.start();
         simulator.runFor(Duration.ofSeconds(1));
 
         assertThat(upstream.readMetrics(0).recordCount()).isEqualTo(1);
-        assertThat(downstreamState.getMemoryBytes()).isGreaterThan(emptyBytes);
+        assertThat(downstream.getMemory().getUsedBytes()).isGreaterThan(emptyBytes);
         assertThat(upstream.isRunning()).isTrue();
         assertThat(reports).noneMatch(NodeMessage.EpochPrepared.class::isInstance);
     }
 
-    private GroupMember prepareMember(int memberIndex, ReplicaStore state) {
+    private GroupMember prepareMember(int memberIndex) {
         Deployment.Member self = MEMBERS.get(memberIndex);
         Environment environment = simulator.addHost(self.workerId()).start().createEnvironment();
         ShuffleTransport transport = new ShuffleTransport(environment, self.address());
@@ -89,7 +89,7 @@ final class PipelinedShuffleTest {
                 services,
                 deployment,
                 memberIndex,
-                state.acquireReplicas(deployment, memberIndex, Set.of()),
+                new ReplicaStore(services.memory()).acquireReplicas(deployment, memberIndex, Set.of()),
                 reports::add);
     }
 

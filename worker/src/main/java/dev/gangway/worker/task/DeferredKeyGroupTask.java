@@ -1,30 +1,40 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.operators.output.RowCutter;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.stage.KeyGroupProcessor;
+import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.ChangelogBatches;
-import dev.gangway.operators.window.WindowInput;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.log.OutputAppender;
 import dev.gangway.worker.log.PartitionWriter;
 import dev.gangway.worker.state.ChangelogFetcher;
-import dev.gangway.worker.state.WindowReplica;
+import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.KeyGroupReplica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
- * Carries one window key group's input to its state, by way of the changelog.
+ * A key group with a {@link DeferredState}, which receives its input by way of the changelog.
  *
  * <p>A commit only needs the input to be appended. The state applies each batch at once if it keeps up. If it is slow
  * or still restoring, batches wait in a bounded queue, and those that overflow are read back from the log once
  * committed. So a lagging key group takes bounded memory and delays no other.
+ *
+ * <p>At a barrier it gets a bounded amount of work for its rows, which is enough unless it is overloaded or restoring.
+ * Then it continues between barriers.
  */
-final class WindowFeed {
+final class DeferredKeyGroupTask implements KeyGroupTask {
+    private static final int BARRIER_WORK = 1 << 16;
+    private static final int BACKGROUND_WORK = 1 << 13;
 
     private final TaskContext context;
     private final ChangelogFetcher changelog;
-    private final WindowReplica replica;
-    private final WindowInput input;
+    private final KeyGroupProcessor processor;
+    private final KeyGroupReplica replica;
+    private final DeferredState state;
+    private final WorkThrottle throttle;
     private final PartitionWriter changelogWriter;
     private final PartitionWriter rows;
     private final long maxBufferedBytes;
@@ -42,48 +52,69 @@ final class WindowFeed {
     /** The state has no row to write up to this watermark. */
     private long finishedWatermark;
 
-    WindowFeed(TaskContext context, ChangelogFetcher changelog, WindowReplica replica) {
+    DeferredKeyGroupTask(
+            TaskContext context,
+            ChangelogFetcher changelog,
+            Stage stage,
+            KeyGroupProcessor processor,
+            KeyGroupReplica replica,
+            DeferredState state) {
         this.context = context;
         this.changelog = changelog;
+        this.processor = processor;
         this.replica = replica;
+        this.state = state;
+        throttle = new WorkThrottle(context.getServices());
         maxBufferedBytes = new MemberBudget(
                         context.getServices().memoryLimitBytes(),
                         context.getDeployment().members().size())
                 .computeKeyGroupQueueBytes();
-        input = new WindowInput(replica.getWindow(), replica.getId().keyGroup(), context.getMemory());
-        Deployment.Stage stage =
+        Deployment.Stage placement =
                 context.getDeployment().findStage(replica.getId().stageId());
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committedWatermark = base.watermark();
-        committedPosition = replica.getState().getEmittedThrough();
+        committedPosition = state.getEmittedThrough();
         OutputAppender appender = context.getAppender();
         int keyGroup = replica.getId().keyGroup();
         changelogWriter = appender.createWriter(
-                stage.changelogTopicId(), keyGroup, ChangelogBatches::cutRange, base.watermark(), Watermarks.MIN);
+                placement.changelogTopicId(), keyGroup, ChangelogBatches::cutRange, base.watermark(), Watermarks.MIN);
         rows = appender.createWriter(
-                stage.outputTopicId(), keyGroup, RowCutter.COUNTS, committedPosition, Watermarks.MIN);
+                placement.outputTopicId(), keyGroup, stage.getRowCutter(), committedPosition, Watermarks.MIN);
         finishedWatermark = Math.min(committedPosition, replica.getAppliedThrough());
         queueStart = base.watermark();
         inputWatermark = base.watermark();
     }
 
-    WindowReplica getReplica() {
-        return replica;
+    KeyGroupId getId() {
+        return replica.getId();
     }
 
-    void acceptRecord(byte[] record, int offset, int length) {
-        input.acceptRecord(record, offset, length);
+    DeferredState getState() {
+        return state;
     }
 
-    /** Appends the records below {@code watermark} to the changelog. */
-    void appendInput(long watermark) {
-        input.advanceWatermark(watermark, this::queueBatch);
+    @Override
+    public void advanceWatermark(long watermark) {
+        boolean lagging = state.getEmittedThrough() < inputWatermark;
+        processor.advanceWatermark(watermark, this::queueBatch, rows);
         changelogWriter.sealRange(watermark);
         inputWatermark = watermark;
+        emitRows(lagging ? BACKGROUND_WORK : BARRIER_WORK);
     }
 
-    long getDurableInputTime() {
+    /** Continues between barriers. Returns false if it could do nothing. */
+    boolean emitLaggingRows() {
+        return emitRows(BACKGROUND_WORK);
+    }
+
+    @Override
+    public long getDurableTime() {
         return changelogWriter.getDurableTime();
+    }
+
+    @Override
+    public long getVisibleTime() {
+        return state.getEmittedThrough() < inputWatermark ? Watermarks.MAX : rows.getDurableTime();
     }
 
     long getDurableRowTime() {
@@ -91,26 +122,33 @@ final class WindowFeed {
     }
 
     /** Whether {@link #emitRows} could do anything now. */
-    boolean hasWork() {
+    private boolean hasWork() {
         return finishedWatermark < replica.getAppliedThrough()
                 || (!fetching && replica.getAppliedThrough() < inputWatermark);
     }
 
-    void emitRows(int maxWork) {
+    private boolean emitRows(int maxWork) {
+        int work = hasWork() ? throttle.acquireWork(replica.getId(), maxWork) : 0;
+        if (work == 0) {
+            return false;
+        }
         applyBatches();
         long watermark = replica.getAppliedThrough();
 
-        if (finishedWatermark < watermark && replica.getState().emitRows(watermark, maxWork, rows)) {
+        if (finishedWatermark < watermark && state.emitRows(watermark, work, rows)) {
             finishedWatermark = watermark;
         }
-        rows.sealRange(replica.getState().getEmittedThrough());
+        rows.sealRange(state.getEmittedThrough());
+        return true;
     }
 
-    boolean isRestoring() {
+    private boolean isRestoring() {
         return replica.getAppliedThrough() < queueStart;
     }
 
-    void markCommitted(long watermark, long position) {
+    @Override
+    public void markCommitted(long watermark, Map<KeyGroupId, Long> rowPositions) {
+        long position = rowPositions.getOrDefault(replica.getId(), watermark);
         committedWatermark = watermark;
         committedPosition = position;
         replica.markCommitted(watermark, position);
@@ -133,10 +171,10 @@ final class WindowFeed {
     }
 
     private void applyBatches() {
-        // Entries that a finished state still counts as pending wait for the watermark, so they must not stop the feed.
+        // Entries that a finished state still counts as pending wait for the watermark, so they must not stop this
+        // loop.
         while (!fetching
-                && (finishedWatermark == replica.getAppliedThrough()
-                        || replica.getState().getPendingBytes() < maxBufferedBytes)) {
+                && (finishedWatermark == replica.getAppliedThrough() || state.getPendingBytes() < maxBufferedBytes)) {
             if (isRestoring()) {
                 fetchBatches();
             } else if (queue.isEmpty()) {

@@ -2,9 +2,10 @@ package dev.gangway.operators.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.window.WindowInput;
-import dev.gangway.operators.window.WindowKeyGroup;
+import dev.gangway.operators.window.WindowStage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -15,48 +16,39 @@ import java.util.Map;
 import java.util.Random;
 
 /** All key groups of one window stage, driven as a worker drives them. */
-final class WindowStage {
+final class WindowKeyGroups {
     private final MemoryAccount memory = MemoryAccount.createUnlimited();
     final JobSpec.Window window;
-    final WindowInput[] inputs;
-    final WindowKeyGroup[] groups;
+
+    final DeferredState[] groups;
     final RecordedTopic changelog = new RecordedTopic();
     final RecordedTopic rows = new RecordedTopic();
 
-    private final JobSpec job;
+    private final Stage stage;
     private final long historyStart;
     private final long[] committedEmittedThrough;
-    private final WindowKeyGroup[] standbys;
+    private final DeferredState[] standbys;
     private final long[] standbyWatermarks;
     private final int[] standbyWork;
 
-    WindowStage(JobSpec job, JobSpec.Window window, long historyStart) {
-        this.job = job;
+    WindowKeyGroups(JobSpec job, JobSpec.Window window, long historyStart) {
+        stage = new WindowStage(job, window);
         this.window = window;
         this.historyStart = historyStart;
-        inputs = new WindowInput[job.maxParallelism()];
-        groups = new WindowKeyGroup[job.maxParallelism()];
-        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup, memory));
-        Arrays.setAll(groups, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart, memory));
+
+        groups = new DeferredState[job.maxParallelism()];
+
+        Arrays.setAll(groups, keyGroup -> createState(keyGroup));
         committedEmittedThrough = new long[groups.length];
         Arrays.fill(committedEmittedThrough, Watermarks.MIN);
-        standbys = new WindowKeyGroup[groups.length];
-        Arrays.setAll(standbys, keyGroup -> new WindowKeyGroup(job, window, keyGroup, historyStart, memory));
+        standbys = new DeferredState[groups.length];
+        Arrays.setAll(standbys, keyGroup -> createState(keyGroup));
         standbyWork = new int[groups.length];
         standbyWatermarks = committedEmittedThrough.clone();
     }
 
-    void advanceInputs(long watermark) {
-        for (WindowInput input : inputs) {
-            input.advanceWatermark(watermark, (keyGroup, batch, offset, length) -> {
-                changelog.writeBatch(keyGroup, batch, offset, length);
-                groups[keyGroup].applyChangelog(batch, offset, length);
-            });
-        }
-    }
-
     boolean emitRows(int keyGroup, long watermark, int maxWork) {
-        WindowKeyGroup group = groups[keyGroup];
+        DeferredState group = groups[keyGroup];
         long previous = group.getEmittedThrough();
         boolean complete = group.emitRows(watermark, maxWork, rows);
         if (complete) {
@@ -92,15 +84,13 @@ final class WindowStage {
     void restartAttempt(long committedWatermark, Random random) {
         changelog.discardUncommittedBatches();
         rows.discardUncommittedBatches();
-        Arrays.setAll(inputs, keyGroup -> new WindowInput(window, keyGroup, memory));
+
         for (int keyGroup = 0; keyGroup < groups.length; keyGroup++) {
             standbyWork[keyGroup] = random.nextBoolean() ? 0 : random.nextInt(50);
             if (random.nextInt(3) == 0) {
                 restoreKeyGroup(keyGroup, random);
             } else {
-                groups[keyGroup].rewindEmission(committedEmittedThrough[keyGroup]);
-                groups[keyGroup].undoToWatermark(committedWatermark);
-                groups[keyGroup].skipThrough(committedEmittedThrough[keyGroup]);
+                groups[keyGroup].undoToWatermark(committedWatermark, committedEmittedThrough[keyGroup]);
                 if (random.nextBoolean()) {
                     promoteStandby(keyGroup, committedWatermark);
                 }
@@ -122,9 +112,9 @@ final class WindowStage {
     }
 
     private void promoteStandby(int keyGroup, long committedWatermark) {
-        WindowKeyGroup group = standbys[keyGroup];
+        DeferredState group = standbys[keyGroup];
 
-        group.skipThrough(committedEmittedThrough[keyGroup]);
+        group.undoToWatermark(standbyWatermarks[keyGroup], committedEmittedThrough[keyGroup]);
         for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, standbyWatermarks[keyGroup])) {
             group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
         }
@@ -134,9 +124,9 @@ final class WindowStage {
     }
 
     private void restoreKeyGroup(int keyGroup, Random random) {
-        WindowKeyGroup group = new WindowKeyGroup(job, window, keyGroup, historyStart, memory);
+        DeferredState group = createState(keyGroup);
         long emittedThrough = committedEmittedThrough[keyGroup];
-        group.skipThrough(emittedThrough);
+        group.undoToWatermark(Watermarks.MIN, emittedThrough);
         for (RecordedTopic.Batch batch : changelog.listBatchesAfter(keyGroup, emittedThrough - group.getHistoryMs())) {
             group.applyChangelog(batch.bytes(), 0, batch.bytes().length);
             if (random.nextBoolean()) {
@@ -145,5 +135,9 @@ final class WindowStage {
             }
         }
         groups[keyGroup] = group;
+    }
+
+    private DeferredState createState(int keyGroup) {
+        return (DeferredState) stage.createState(keyGroup, historyStart, memory);
     }
 }

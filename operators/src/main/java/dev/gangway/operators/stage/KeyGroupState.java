@@ -1,4 +1,6 @@
-package dev.gangway.operators.state;
+package dev.gangway.operators.stage;
+
+import dev.gangway.operators.state.MemoryAccount;
 
 /** The state of one key group of one stage. It is a function of the key group's changelog, and outlives attempts. */
 public interface KeyGroupState {
@@ -11,15 +13,34 @@ public interface KeyGroupState {
      */
     void storeChangelog(byte[] batch, int offset, int length);
 
+    /**
+     * Indexes or counts the stored entries of a copy, which has all entries below {@code watermark}. It writes no rows.
+     *
+     * @param maxWork about the number of visits of an entry; may be 0
+     */
+    void followAsCopy(long watermark, int maxWork);
+
+    /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/standby-state.md. */
+    long getMaxPromotedBytes();
+
     /** A restore to watermark W applies the batches whose timestamp is above {@code W - getHistoryMs()}. */
     long getHistoryMs();
 
-    /** Drops the held records, and all state with an effective time of at least {@code watermark}. */
-    void undoToWatermark(long watermark);
+    /**
+     * Drops all state with an effective time of at least {@code watermark}.
+     *
+     * @param rowTime the next rows start there; it differs from {@code watermark} only for a {@link DeferredState}
+     */
+    void undoToWatermark(long watermark, long rowTime);
 
     /** Declares that no undo will go below {@code watermark}. Call it regularly: each call frees some memory. */
     void releaseUndoHistory(long watermark);
 
     /** The account of this key group alone. Close it when the state is dropped. */
     MemoryAccount getMemory();
+
+    /** The number of event ids in memory. */
+    default long getIdCount() {
+        return 0;
+    }
 }

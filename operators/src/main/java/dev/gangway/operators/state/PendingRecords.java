@@ -1,15 +1,14 @@
 package dev.gangway.operators.state;
 
 import dev.gangway.operators.format.Bytes;
-import java.util.Arrays;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
+ * Buffers shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
  * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
  */
-public final class HeldRecords {
+public final class PendingRecords {
     private static final int CACHED_BUCKET_COUNT = 8;
     private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
 
@@ -28,7 +27,7 @@ public final class HeldRecords {
     /** The size of the last drained bucket. Starting a bucket with it saves the copies of doubling. */
     private int expectedBucketBytes;
 
-    public HeldRecords(MemoryAccount memory) {
+    public PendingRecords(MemoryAccount memory) {
         this.memory = memory;
     }
 
@@ -74,15 +73,6 @@ public final class HeldRecords {
                 ? Long.MAX_VALUE
                 : getOrCreateBucket(bucketsByStartTime.firstKey()).getEarliestTime();
         return true;
-    }
-
-    /** Drops all records, and accepts effective times from {@code watermark} on. */
-    public void resetToWatermark(long watermark) {
-        bucketsByStartTime.values().forEach(TimeBucket::recycleArray);
-        bucketsByStartTime.clear();
-        Arrays.fill(cachedBuckets, null);
-        earliestTime = Long.MAX_VALUE;
-        releasedWatermark = watermark;
     }
 
     private TimeBucket getOrCreateBucket(long effectiveTime) {

@@ -1,0 +1,54 @@
+package dev.gangway.operators.event;
+
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.exception.ExceptionRouter;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.source.EventSink;
+import dev.gangway.protocol.job.JobSpec;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the source's events for its outgoing edge, and routes its exceptions. */
+public final class EventRouter implements EventSink {
+
+    private final boolean includesValue;
+    private final int windowCount;
+    private final EventEdge edge;
+    private final ExceptionRouter exceptions;
+    private final ByteWriter record = new ByteWriter(256);
+
+    public EventRouter(JobSpec job, EventEdge edge, RecordRouter router) {
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+
+        includesValue = deduplicate != null && deduplicate.outputTopic() != null;
+        windowCount = job.windows().size();
+        this.edge = edge;
+        exceptions = new ExceptionRouter(job.maxParallelism(), router);
+    }
+
+    /** See {@link EventEdge#getMaxLatenessMs}. */
+    public long getMaxLatenessMs() {
+        return edge.getMaxLatenessMs();
+    }
+
+    @Override
+    public void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset) {
+
+        EventRecords.encodeHeader(record, event, windowCount, effectiveTime, partition, offset);
+        if (includesValue) {
+            record.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
+        }
+        edge.routeEvent(record.getArray(), 0, record.getLength());
+    }
+
+    @Override
+    public void onException(@Nullable Key id, long effectiveTime, int partition, long offset, ByteWriter row) {
+        exceptions.routeRow(id, effectiveTime, partition, row);
+    }
+
+    /** Routes the buffered records. Call it before each barrier. */
+    public void flushRecords() {
+        edge.flushRecords();
+    }
+}

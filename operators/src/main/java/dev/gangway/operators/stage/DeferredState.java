@@ -1,0 +1,26 @@
+package dev.gangway.operators.stage;
+
+import dev.gangway.operators.BatchSink;
+
+/**
+ * A state whose only input is its changelog, live and in a restore alike, and which writes the stage's rows itself. A
+ * commit needs only the changelog, so the rows of a slow or restoring key group may lag without delaying a barrier.
+ */
+public interface DeferredState extends KeyGroupState {
+    /**
+     * Writes rows in time order. All changelog batches up to {@code watermark} must have been applied.
+     *
+     * @param maxWork the number of entries and rows after which the call stops, between two row times
+     * @return true if all rows below {@code watermark} are written
+     */
+    boolean emitRows(long watermark, int maxWork, BatchSink rows);
+
+    /** Every row below the returned time is written. */
+    long getEmittedThrough();
+
+    /** The size of the applied entries for which {@link #emitRows} has work. */
+    long getPendingBytes();
+
+    /** The number of rows that this object has written, undone ones included. */
+    long getRowCount();
+}

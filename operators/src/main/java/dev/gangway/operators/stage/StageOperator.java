@@ -1,0 +1,30 @@
+package dev.gangway.operators.stage;
+
+import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.state.PendingRecords;
+import org.jspecify.annotations.Nullable;
+
+/** The logic and the buffers of a stage, which the key groups of one member and attempt share. */
+public interface StageOperator {
+    /**
+     * Processes every record that {@code input} releases. An operator with a {@link DeferredState} only writes the
+     * changelog. Any other updates {@code state}, which is restored, and writes the rows too.
+     *
+     * @param state from {@link Stage#createState} of the same stage
+     */
+    void processRecords(
+            int keyGroup, PendingRecords input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows);
+
+    /** Routes the records that its edges have buffered. Called after all key groups have reached a barrier. */
+    default void flushRecords() {}
+
+    /** The number of rows that {@link #processRecords} has produced. */
+    default long getRowCount() {
+        return 0;
+    }
+
+    /** The largest distance of a late event that it has reported behind the event's watermark, or 0. */
+    default long getMaxLatenessMs() {
+        return 0;
+    }
+}

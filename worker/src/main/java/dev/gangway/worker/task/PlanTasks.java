@@ -1,0 +1,281 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.StepCounts;
+import dev.gangway.operators.stage.DeferredState;
+import dev.gangway.operators.stage.KeyGroupProcessor;
+import dev.gangway.operators.stage.OperatorContext;
+import dev.gangway.operators.stage.Stage;
+import dev.gangway.operators.stage.StageOperator;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.worker.state.ChangelogFetcher;
+import dev.gangway.worker.state.KeyGroupId;
+import dev.gangway.worker.state.KeyGroupReplica;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes a member's key groups of a {@link JobPlan}. A barrier that a shuffle round delivers starts a pass over the
+ * key groups of that round, in slices of one key group, and then enters the next round.
+ */
+final class PlanTasks {
+    /** The key groups of the stages that receive one shuffle round. */
+    private record Round(List<StageOperator> operators, List<KeyGroupTask> tasks, BarrierPass pass, EpochStep step) {}
+
+    private final TaskContext context;
+    private final ChangelogFetcher changelog;
+    private final BarrierStopwatch stopwatch;
+    private final StepCounts counts = new StepCounts();
+    private final List<Round> rounds = new ArrayList<>();
+    private final Map<Integer, StageOperator> operatorsByStageId = new TreeMap<>();
+    private final KeyGroupProcessor[][] processorsByStageId = new KeyGroupProcessor[JobSpec.EXCEPTIONS_STAGE_ID + 1][];
+
+    /** The replicas that an operator reads at each barrier. */
+    private final List<KeyGroupReplica> directReplicas = new ArrayList<>();
+
+    private final List<DeferredKeyGroupTask> deferredTasks = new ArrayList<>();
+    private int restoringCount;
+    private int backgroundIndex;
+
+    PlanTasks(
+            TaskContext context,
+            ChangelogFetcher changelog,
+            BarrierStopwatch stopwatch,
+            List<KeyGroupReplica> ownedReplicas) {
+        this.context = context;
+        this.changelog = changelog;
+        this.stopwatch = stopwatch;
+        counts.setStartMs(context.getDeployment().bounds().startMs());
+        Map<KeyGroupId, KeyGroupReplica> replicas = new HashMap<>();
+        ownedReplicas.forEach(replica -> replicas.put(replica.getId(), replica));
+        for (List<Stage> stages : context.getPlan().getRounds()) {
+            rounds.add(createRound(stages, replicas));
+        }
+    }
+
+    private Round createRound(List<Stage> stages, Map<KeyGroupId, KeyGroupReplica> replicas) {
+        OperatorContext operatorContext = new OperatorContext(
+                createRouter(stages),
+                counts,
+                context.getServices().experiments().combineCounts());
+        List<StageOperator> operators = new ArrayList<>();
+        List<KeyGroupTask> tasks = new ArrayList<>();
+        int earlierReplicaCount = directReplicas.size();
+        for (Stage stage : stages) {
+            StageOperator operator = stage.createOperator(operatorContext);
+            operators.add(operator);
+            operatorsByStageId.put(stage.getStageId(), operator);
+            int[] owners = context.getDeployment().findStage(stage.getStageId()).keyGroupOwners();
+            processorsByStageId[stage.getStageId()] = new KeyGroupProcessor[owners.length];
+            for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
+                if (owners[keyGroup] == context.getMemberIndex()) {
+                    KeyGroupReplica replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
+                    tasks.add(createTask(stage, operator, keyGroup, replica));
+                }
+            }
+        }
+        return new Round(
+                operators,
+                tasks,
+                new BarrierPass(tasks.size(), context.getDeployment().base().watermark()),
+                directReplicas.size() > earlierReplicaCount || hasNextRound(rounds.size())
+                        ? EpochStep.DEDUPLICATE
+                        : EpochStep.WINDOWS);
+    }
+
+    /** Records for {@code stages}, the sender's own round, stay on this member. */
+    private RecordRouter createRouter(List<Stage> stages) {
+        boolean[] isLocal = new boolean[processorsByStageId.length];
+        stages.forEach(stage -> isLocal[stage.getStageId()] = true);
+        ShuffleRouter nextRound = new ShuffleRouter(context, rounds.size() + 1);
+        return (stageId, keyGroup, record, offset, length) -> {
+            if (isLocal[stageId]) {
+                acceptRecord(stageId, keyGroup, record, offset, length);
+            } else {
+                nextRound.routeRecord(stageId, keyGroup, record, offset, length);
+            }
+        };
+    }
+
+    private KeyGroupTask createTask(
+            Stage stage, StageOperator operator, int keyGroup, @Nullable KeyGroupReplica replica) {
+        KeyGroupProcessor processor = new KeyGroupProcessor(
+                operator, keyGroup, replica == null ? null : replica.getState(), context.getMemory());
+        processorsByStageId[stage.getStageId()][keyGroup] = processor;
+        if (replica != null && replica.getState() instanceof DeferredState state) {
+            DeferredKeyGroupTask task = new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state);
+            deferredTasks.add(task);
+            return task;
+        } else if (replica != null) {
+            directReplicas.add(replica);
+        }
+        return new DirectKeyGroupTask(context, stage, keyGroup, processor, replica);
+    }
+
+    /** Restores what the replicas lack that operators read. Barriers wait for it. */
+    void start() {
+        for (KeyGroupReplica replica : directReplicas) {
+            if (replica.getAppliedThrough() < context.getDeployment().base().watermark()) {
+                restoringCount++;
+                restoreReplica(replica);
+            }
+        }
+    }
+
+    boolean isRestoring() {
+        return restoringCount > 0;
+    }
+
+    void acceptRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
+        processorsByStageId[stageId][keyGroup].acceptRecord(record, offset, length);
+    }
+
+    void addBarrier(int round, long watermark) {
+        rounds.get(round).pass.addBarrier(watermark);
+    }
+
+    /** What a slice has completed. */
+    enum Progress {
+        /** There was nothing to do. */
+        NONE,
+        PARTIAL,
+        /** A barrier has passed the last round, or a lagging key group has written rows. */
+        ROWS
+    }
+
+    /** The oldest barrier comes first, and lagging key groups get the time that remains. */
+    Progress runSlice() {
+        // The whole group waits for a restore, so it has the loop to itself.
+        if (isRestoring() || !context.getAppender().isWritable()) {
+            return Progress.NONE;
+        }
+        for (int round = rounds.size() - 1; round >= 0; round--) {
+            if (rounds.get(round).pass.hasWork()
+                    && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
+                return advanceRound(round);
+            }
+        }
+        for (int count = 0; count < deferredTasks.size(); count++) {
+            backgroundIndex = (backgroundIndex + 1) % deferredTasks.size();
+            if (deferredTasks.get(backgroundIndex).emitLaggingRows()) {
+                return Progress.ROWS;
+            }
+        }
+        return Progress.NONE;
+    }
+
+    private Progress advanceRound(int roundIndex) {
+        Round round = rounds.get(roundIndex);
+        int taskIndex = round.pass.takeNextIndex();
+        long watermark = round.pass.getTargetWatermark();
+        if (taskIndex != BarrierPass.FINISHED) {
+            round.tasks.get(taskIndex).advanceWatermark(watermark);
+            return Progress.PARTIAL;
+        }
+        round.operators.forEach(StageOperator::flushRecords);
+        stopwatch.finishStep(round.step, watermark);
+        if (hasNextRound(roundIndex)) {
+            context.getShuffle().sendBarrier(roundIndex + 1, watermark);
+            return Progress.PARTIAL;
+        }
+        return Progress.ROWS;
+    }
+
+    private boolean hasNextRound(int round) {
+        return round + 1 < context.getPlan().getRounds().size();
+    }
+
+    /** The last barrier that has passed all rounds. */
+    long getWatermark() {
+        return rounds.get(rounds.size() - 1).pass.getWatermark();
+    }
+
+    /** The log has synced everything that a commit at the returned time needs. Deferred rows may lag. */
+    long findDurableTime() {
+        return findMinTime(KeyGroupTask::getDurableTime);
+    }
+
+    /** The log has synced the rows below the returned time, apart from those of lagging key groups. */
+    long findVisibleTime() {
+        return findMinTime(KeyGroupTask::getVisibleTime);
+    }
+
+    private long findMinTime(ToLongFunction<KeyGroupTask> timeGetter) {
+        long time = getWatermark();
+        for (Round round : rounds) {
+            for (KeyGroupTask task : round.tasks) {
+                time = Math.min(time, timeGetter.applyAsLong(task));
+            }
+        }
+        return time;
+    }
+
+    /** Returns the key groups whose durable rows are behind {@code watermark}. */
+    List<EmitPosition> listEmitPositions(long watermark) {
+        List<EmitPosition> positions = new ArrayList<>();
+        for (DeferredKeyGroupTask task : deferredTasks) {
+            if (task.getDurableRowTime() < watermark) {
+                KeyGroupId id = task.getId();
+                positions.add(new EmitPosition(id.stageId(), id.keyGroup(), task.getDurableRowTime()));
+            }
+        }
+        return positions;
+    }
+
+    void markCommitted(long watermark, List<EmitPosition> emitPositions) {
+        Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions);
+        rounds.forEach(round -> round.tasks.forEach(task -> task.markCommitted(watermark, positions)));
+    }
+
+    /** See {@link OperatorContext#counts}. */
+    StepCounts getCounts() {
+        return counts;
+    }
+
+    /** The rows of each stage but the exceptions. A deferred state's count includes earlier attempts. */
+    Map<Integer, Long> sumRowCounts() {
+        Map<Integer, Long> rowCounts = new TreeMap<>();
+        operatorsByStageId.forEach((stageId, operator) -> rowCounts.put(stageId, operator.getRowCount()));
+        rowCounts.remove(JobSpec.EXCEPTIONS_STAGE_ID);
+        deferredTasks.forEach(
+                task -> rowCounts.merge(task.getId().stageId(), task.getState().getRowCount(), Long::sum));
+        return rowCounts;
+    }
+
+    long findMaxLatenessMs() {
+        return operatorsByStageId.values().stream()
+                .mapToLong(StageOperator::getMaxLatenessMs)
+                .reduce(0, Math::max);
+    }
+
+    long sumIdCounts() {
+        return directReplicas.stream()
+                .mapToLong(replica -> replica.getState().getIdCount())
+                .sum();
+    }
+
+    private void restoreReplica(KeyGroupReplica replica) {
+        long watermark = context.getDeployment().base().watermark();
+        changelog.restoreReplica(replica, result -> {
+            switch (result) {
+                case PARTIAL -> {}
+                case COMPLETE -> {
+                    replica.markApplied(watermark);
+                    if (--restoringCount == 0) {
+                        context.reportRestored();
+                    }
+                }
+                case DELETED -> context.failForDeletedChangelog(replica.getId());
+            }
+            replica.markCommitted(watermark, watermark);
+            context.schedulePoll();
+        });
+    }
+}
