@@ -36,6 +36,8 @@ Two of the first 1,000 seeds failed:
   any run of the right length could join a deposed leader's entries to the log. Instead, a term's first entry now names the previous term.
 - A new leader repeated its election for ever, because it copied from a sealed segment that was damaged at the source. A source now offers only its tail after a failed read.
 
+A later seed lost acknowledged records silently: a replica whose disk had just failed reported no committed position, so the last one was never recorded. It now keeps reporting it.
+
 ## Producers
 
 After a topic is created again, Kafka accepts an unknown producer at any sequence. That can store a new producer's second batch before its first. The first attempt here refused every unknown

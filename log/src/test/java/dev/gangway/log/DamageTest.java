@@ -238,6 +238,20 @@ class DamageTest {
     }
 
     @Test
+    void reportsCommittedPositionAfterDiskError() {
+        createCluster(1, 1 << 20);
+        cluster.produceBatches(0, 3);
+        int committedBytes = getDisk("log0").readFile(listLogFiles("log0").get(0)).length;
+        getDisk("log0").setFailureProbability(1);
+        appendBatch(new ArrayList<>(), 3);
+
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getCoordinator().getRecordedPosition(1).position().position())
+                .isGreaterThanOrEqualTo(committedBytes);
+    }
+
+    @Test
     void readErrorIsNoLoss() {
         createCluster(1, 8 << 10);
         produceBatches(100);

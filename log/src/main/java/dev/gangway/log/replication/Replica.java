@@ -47,6 +47,7 @@ public final class Replica implements ShardLog.Listener {
     private @Nullable Leader leader;
     private @Nullable FollowerSession session;
     private @Nullable String diskError;
+    private LogPosition unloadedCommittedPosition = LogPosition.NONE;
     private long unloadedNs;
     private long unloadedMissingBytes;
 
@@ -241,6 +242,7 @@ public final class Replica implements ShardLog.Listener {
             repairs = null;
         }
         if (store != null) {
+            unloadedCommittedPosition = findCommittedPosition();
             store.close();
             store = null;
         }
@@ -367,12 +369,14 @@ public final class Replica implements ShardLog.Listener {
                 leader == null ? ReplicaProgress.NO_VERSION : leader.getCommittedReplicaSetVersion());
     }
 
+    /** It outlasts the store, so that the coordinators still record what was committed just before a disk error. */
     private LogPosition findCommittedPosition() {
         if (store == null) {
-            return LogPosition.NONE;
+            return unloadedCommittedPosition;
         }
         long position = store.getCommitPosition();
-        return new LogPosition(store.getState().getTerms().findTermAt(position - 1), position);
+        LogPosition committed = new LogPosition(store.getState().getTerms().findTermAt(position - 1), position);
+        return committed.compareTo(unloadedCommittedPosition) > 0 ? committed : unloadedCommittedPosition;
     }
 
     private @Nullable String describeProblem(long diskStalledMs) {
