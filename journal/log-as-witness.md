@@ -28,6 +28,9 @@ The shard directories on disk cover the gap for new shards.
 Skipping ids alone would leave the topics that were created after a backup on disk and unreadable, and the replicas where they were at the backup.
 So log nodes store the whole topology, and the consent adopts the newest.
 
+Jobs at first continued from their commits in the backup. With a backup that was 15 s old the job failed: a changelog keeps only 5 s more than its newest commit needs.
+So each assignment also carries the jobs, which log nodes store without reading them. That costs one encoding and one write of their records a second; it was not measured at scale.
+
 Each allocated id, attempt or leader epoch also raises the topology version. The difference of the versions therefore bounds them all, and no counter has to be reported.
 
 ## Jobs whose input was lost

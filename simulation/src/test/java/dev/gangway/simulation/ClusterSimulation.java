@@ -202,9 +202,7 @@ final class ClusterSimulation {
         if (scenario.failoverOnly()) {
             faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
         } else {
-            faults.injectDataLoss(
-                    scenario.jobs().size() == 1 && scenario.inputRetentionMs() >= TimeUnit.DAYS.toMillis(1),
-                    this::awaitReplication);
+            faults.injectDataLoss(this::awaitReplication);
             faults.runOverlappingFaults(scenario.faultPeriodMs());
         }
         LOG.info("The faults have ended");

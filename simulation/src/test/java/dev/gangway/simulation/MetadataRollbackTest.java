@@ -115,12 +115,13 @@ class MetadataRollbackTest {
         DataLossReport report = fixture.acceptDataLoss();
 
         assertThat(String.join("\n", report.losses())).contains(NEW_TOPIC, "forgotten-unique");
-        assertThat(report.jobs()).extracting(DataLossReport.AffectedJob::name).containsExactly("canceled");
+        assertThat(report.jobs()).extracting(DataLossReport.AffectedJob::name).containsExactly("forgotten");
         assertThat(fixture.awaitReplication().lastDataLoss()).isEqualTo(report);
         assertThat(fixture.getJob("canceled").state()).isEqualTo(JobState.CANCELED);
         assertThat(fixture.listTopicNames())
                 .contains(NEW_TOPIC, "forgotten-unique")
                 .doesNotContain("deleted");
+        fixture.waitUntil(status -> fixture.getJob("forgotten").state() == JobState.RUNNING);
         fixture.createTopic("last");
         TopicInfo last = cluster.getTopic("last");
         assertThat(lost.topics()).allMatch(topic -> topic.id() < last.id());
@@ -134,11 +135,11 @@ class MetadataRollbackTest {
 
     @ParameterizedTest(name = "lostFence={0}")
     @ValueSource(booleans = {false, true})
-    void jobContinuesFromItsOldCommitAndRepeatsNoRow(boolean lostFence) {
+    void jobContinuesFromABackupThatIsOlderThanItsChangelog(boolean lostFence) {
         fixture.submitJob(JOB);
         fixture.produceRecords(TOPIC, 1);
         ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
-        fixture.produceRecords(TOPIC, 2);
+        fixture.produceRecords(TOPIC, 15);
         if (lostFence) {
             fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
             fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
@@ -156,23 +157,6 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
         new OutputCheck(RecoveryFixture.createSpec(JOB), fixture.history)
                 .checkOutput(fixture.getJob(JOB), new VisibilityCheck(cluster));
-    }
-
-    @Test
-    void jobFailsIfItsChangelogHasMovedOnSinceTheBackup() {
-        fixture.submitJob(JOB);
-        fixture.produceRecords(TOPIC, 1);
-        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
-        fixture.produceRecords(TOPIC, 15);
-        fixture.verifyRecords();
-        restoreCoordinators(backup);
-        awaitRollback();
-
-        fixture.acceptDataLoss();
-
-        fixture.waitUntil(status -> fixture.getJob(JOB).state() == JobState.FAILED);
-        assertThat(fixture.getJob(JOB).reason()).contains("deleted changelog");
-        fixture.verifyRecords();
     }
 
     @Test

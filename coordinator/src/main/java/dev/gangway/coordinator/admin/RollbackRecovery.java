@@ -2,12 +2,14 @@ package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobBackup;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
@@ -16,6 +18,7 @@ import dev.gangway.protocol.cluster.IdRanges;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -29,9 +32,9 @@ import java.util.List;
  * Builds the command with which coordinators continue from metadata that is older than the log.
  *
  * <ol>
- *   <li>Take topics, shards, replicas and deletions from the newest topology that a log node has stored.
+ *   <li>Take jobs, topics, shards, replicas and deletions from the newest copy that a log node has stored.
  *   <li>Skip every id, attempt and leader epoch that the lost metadata may have used.
- *   <li>Restart the jobs from their commits in the old metadata, without the workers' newer state.
+ *   <li>Restart the jobs from their commits, without the workers' newer state.
  * </ol>
  */
 final class RollbackRecovery {
@@ -52,7 +55,7 @@ final class RollbackRecovery {
 
     DataLossReport acceptRollback(Rollback rollback, Collection<MetadataCopy> copies, long timeMs) {
         losses.add("the metadata after " + rollback.metadataPosition()
-                + ": job commits and commands, consumer offsets, schemas and drains");
+                + ": consumer offsets, changes of schemas, and drains");
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
         for (MetadataCopy copy : copies) {
@@ -63,9 +66,14 @@ final class RollbackRecovery {
         int skippedIdCount = Math.toIntExact(Math.max(0, recordedVersion - metadata.getTopologyVersion()) + MARGIN);
         copies.stream()
                 .filter(copy -> !copy.topology().nodes().isEmpty())
-                .max(Comparator.comparingLong(copy -> copy.topology().version()))
+                .max(Comparator.comparingLong(
+                                (MetadataCopy copy) -> copy.topology().version())
+                        .thenComparing(MetadataCopy::position, MetadataPosition.ORDER))
                 .filter(copy -> !metadata.getLossRecords().getHistory().containsPosition(copy.position()))
-                .ifPresent(copy -> adoptTopology(copy.topology()));
+                .ifPresent(copy -> {
+                    adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
+                    adoptTopology(copy.topology());
+                });
         long termNumber = Math.max(
                 recordedTermNumber, metadata.getLossRecords().getPosition().termNumber());
         transaction.addChange(new Change.EndRollback(termNumber + MARGIN, skippedIdCount));
@@ -73,6 +81,16 @@ final class RollbackRecovery {
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
         return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    private void adoptJobs(List<Job> jobs) {
+        for (Job known : List.copyOf(metadata.getJobs())) {
+            Job fill = metadata.findFill(known.id());
+            if (fill != null && jobs.stream().noneMatch(job -> job.id() == fill.id())) {
+                Fills.deleteFill(transaction, known.id());
+            }
+        }
+        jobs.forEach(job -> transaction.addChange(new Change.PutJob(job)));
     }
 
     private void adoptTopology(LogTopology topology) {
@@ -94,11 +112,10 @@ final class RollbackRecovery {
         }
         transaction.addChange(new Change.PutDeletions(
                 new ShardDeletions(deletedIds, topology.deletions().retiredReplicas())));
-        List<TopicInfo> topics = topology.topics().stream()
+        topology.topics().stream()
                 .filter(topic -> topic.shardIds().stream().noneMatch(deletedIds::containsId))
-                .toList();
-        topics.forEach(this::adoptTopic);
-        for (TopicInfo topic : topics) {
+                .forEach(this::adoptTopic);
+        for (TopicInfo topic : metadata.getTopics().stream().map(Topic::info).toList()) {
             if (topic.kind() == TopicKind.CHANGELOG && !isUsedByJob(topic)) {
                 transaction.addChange(new Change.DeleteTopic(topic.id()));
             }
@@ -128,10 +145,7 @@ final class RollbackRecovery {
             if (namesake != null) {
                 transaction.addChange(new Change.DeleteTopic(namesake.info().id()));
             }
-            losses.add(
-                    info.kind() == TopicKind.INPUT
-                            ? "the schema of topic " + info.name() + ", whose records are kept"
-                            : "the job or stage that wrote topic " + info.name() + ", whose rows are kept");
+            losses.add("the schema of topic " + info.name() + ", whose records are kept");
         }
         long jobId = metadata.getShard(info.shardIds().get(0)).jobId();
         transaction.addChange(new Change.PutTopic(new Topic(info, jobId, known == null ? null : known.schema())));
@@ -150,7 +164,6 @@ final class RollbackRecovery {
         JobTransitions.restartWithoutState(transaction, job, CAUSE);
         affectedJobs.add(new AffectedJob(
                 job.spec().name(),
-                "continues from committed_epoch=" + job.committed().epoch()
-                        + ", with the definition that it had then"));
+                "continues from committed_epoch=" + job.committed().epoch()));
     }
 }

@@ -81,6 +81,7 @@ final class NodeMessageValidator {
         LogTopology topology = copy.topology();
         return copy.firstPosition() != null
                 && copy.position() != null
+                && copy.encodedJobs() != null
                 && topology != null
                 && topology.clusterId() != null
                 && hasNoNull(topology.nodes())

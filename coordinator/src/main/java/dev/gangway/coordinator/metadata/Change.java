@@ -70,6 +70,14 @@ public sealed interface Change {
         }
     }
 
+    /** Takes a job of lost metadata from a log node's copy. */
+    record PutJob(Job job) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(job);
+        }
+    }
+
     record PutShardPositions(List<RecordedPosition> positions) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

@@ -220,17 +220,24 @@ public record Job(
         return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()), fence);
     }
 
+    Job withoutCheckpoints() {
+        return replaceCheckpoints(List.of());
+    }
+
     Job rewindInput(Map<Integer, InputLoss> losses) {
-        CommittedEpoch old = committed();
-        List<SourceCheckpoint> checkpoints = old.checkpoints().stream()
+        return replaceCheckpoints(committed().checkpoints().stream()
                 .map(checkpoint -> {
                     InputLoss loss = losses.get(checkpoint.partition());
                     return loss == null ? checkpoint : checkpoint.addLoss(loss);
                 })
-                .toList();
-        CommittedEpoch rewound =
+                .toList());
+    }
+
+    private Job replaceCheckpoints(List<SourceCheckpoint> checkpoints) {
+        CommittedEpoch old = committed();
+        CommittedEpoch replaced =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
-        Progress newProgress = progress.replaceCommit(rewound, progress.visibleWatermark());
+        Progress newProgress = progress.replaceCommit(replaced, progress.visibleWatermark());
         return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobBackup;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.LossRecords;
 import dev.gangway.coordinator.metadata.Metadata;
@@ -78,7 +79,12 @@ public final class TopologyPublisher {
         Session.broadcastMessage(
                 recipients,
                 new CoordinatorMessage.LogAssignment(
-                        buildTopology(), fences, pins, records.listShardPositions(), records.getPosition()));
+                        buildTopology(),
+                        fences,
+                        pins,
+                        records.listShardPositions(),
+                        records.getPosition(),
+                        JobBackup.encodeJobs(store.getCommitted())));
     }
 
     /** A log node gets no assignment before its incarnation is committed, which a deposed leader cannot achieve. */

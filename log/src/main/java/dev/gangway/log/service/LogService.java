@@ -121,8 +121,7 @@ public final class LogService implements CoordinatorSession.Listener {
         if (copy != null && topology.version() < copy.topology().version()) {
             return;
         }
-        metadataStore.recordAssignment(
-                topology, assignment.metadataPosition(), services.budget().getDiskBytes());
+        metadataStore.recordAssignment(assignment, services.budget().getDiskBytes());
         if (metadataStore.isUpgrading()) {
             deferredAssignment = assignment;
             return;

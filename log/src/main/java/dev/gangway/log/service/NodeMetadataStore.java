@@ -6,6 +6,7 @@ import dev.gangway.log.storage.NodeMetadata;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataCopy;
 import dev.gangway.protocol.cluster.MetadataPosition;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -43,7 +44,7 @@ final class NodeMetadataStore {
         if (copy == null && metadata != null) {
             LogTopology topology =
                     new LogTopology(metadata.clusterId(), metadata.topologyVersion(), List.of(), List.of(), List.of());
-            copy = new MetadataCopy(MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology);
+            copy = MetadataCopy.createWithoutPosition(topology);
         }
     }
 
@@ -65,12 +66,15 @@ final class NodeMetadataStore {
     }
 
     /** Also repeats a write that has failed. */
-    void recordAssignment(LogTopology topology, MetadataPosition position, long diskBytes) {
+    void recordAssignment(CoordinatorMessage.LogAssignment assignment, long diskBytes) {
+        LogTopology topology = assignment.topology();
+        MetadataPosition position = assignment.metadataPosition();
         if (metadata == null || topology.version() != metadata.topologyVersion() || isUpgrading()) {
             metadata = new NodeMetadata(Envelope.FORMAT_VERSION, topology.clusterId(), topology.version(), diskBytes);
         }
         if (copy == null || !position.precedes(copy.position())) {
-            copy = new MetadataCopy(copy == null ? position : copy.firstPosition(), position, topology);
+            copy = new MetadataCopy(
+                    copy == null ? position : copy.firstPosition(), position, topology, assignment.encodedJobs());
         }
         writeChangedFile();
     }

@@ -1,10 +1,19 @@
 package dev.gangway.protocol.cluster;
 
+import java.nio.ByteBuffer;
+
 /**
  * What a log node stores of the coordinators' metadata, and presents when it registers.
  *
  * @param firstPosition of the first assignment that this data directory received
  * @param position of the newest assignment
  * @param topology of the newest assignment. A directory of a release before 0.3.0 knows only its id and version
+ * @param encodedJobs of the newest assignment; opaque outside the coordinators
  */
-public record MetadataCopy(MetadataPosition firstPosition, MetadataPosition position, LogTopology topology) {}
+public record MetadataCopy(
+        MetadataPosition firstPosition, MetadataPosition position, LogTopology topology, ByteBuffer encodedJobs) {
+    /** A copy that holds no more than {@code topology}. */
+    public static MetadataCopy createWithoutPosition(LogTopology topology) {
+        return new MetadataCopy(MetadataPosition.INITIAL, MetadataPosition.INITIAL, topology, ByteBuffer.allocate(0));
+    }
+}

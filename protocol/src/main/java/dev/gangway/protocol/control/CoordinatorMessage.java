@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
 import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.runtime.Address;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,21 +56,22 @@ public sealed interface CoordinatorMessage {
     /**
      * To log nodes, at registration, on each change of the topology or of an attempt, and once a second for the pins.
      *
-     * @param metadataPosition of the committed metadata; the node stores it
+     * @param metadataPosition of the committed metadata; the node stores it with {@code topology} and {@code encodedJobs}
      */
     record LogAssignment(
             LogTopology topology,
             List<JobFence> fences,
             List<RetentionPin> pins,
             List<RecordedPosition> positions,
-            MetadataPosition metadataPosition)
+            MetadataPosition metadataPosition,
+            ByteBuffer encodedJobs)
             implements CoordinatorMessage {
         public LogAssignment(
                 LogTopology topology,
                 List<JobFence> fences,
                 List<RetentionPin> pins,
                 List<RecordedPosition> positions) {
-            this(topology, fences, pins, positions, MetadataPosition.INITIAL);
+            this(topology, fences, pins, positions, MetadataPosition.INITIAL, ByteBuffer.allocate(0));
         }
     }
 

@@ -68,8 +68,8 @@ final class DataLossFaults {
     }
 
     /**
-     * All coordinators restart from an old backup. Later their newest directories return, or the operator consents. The
-     * backup is recent enough for the changelogs, so even then no row may be lost or repeated.
+     * All coordinators restart from an old backup. Later their newest directories return, or the operator consents. Even
+     * then no row may be lost or repeated.
      */
     void rollBackCoordinators(boolean consents) {
         ConsensusGroup consensus = cluster.getConsensus();

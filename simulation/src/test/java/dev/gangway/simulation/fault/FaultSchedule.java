@@ -82,15 +82,11 @@ public final class FaultSchedule {
         endFaults();
     }
 
-    /**
-     * May lose the newest metadata, or the files of any number of log nodes. The cluster is healthy before the call.
-     *
-     * @param replayable whether old metadata has every job, and the input that they need is retained
-     */
-    public void injectDataLoss(boolean replayable, Runnable awaitRecovery) {
+    /** May lose the newest metadata, or the files of any number of log nodes. The cluster is healthy before the call. */
+    public void injectDataLoss(Runnable awaitRecovery) {
         if (choosePercent(random, 12)) {
             faultCount++;
-            dataLoss.rollBackCoordinators(replayable && choosePercent(random, 70));
+            dataLoss.rollBackCoordinators(choosePercent(random, 70));
             awaitRecovery.run();
         }
         if (choosePercent(random, 30)) {
