@@ -3,12 +3,15 @@ package dev.gangway.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +131,11 @@ class RunCommandTest {
                     user,time/ann,2026-03-02 09:00 | line 2: field time: expected epoch milliseconds or ISO 8601 with an offset
                     /[{"user": 1, "time": 1}]      | line 2: expected one JSON object on each line
                     {"user": 1}                    | line 1: field time: missing
+                    user,time/1001,1/1001.0,2      | line 3: field user: the number is that of line 2 in another spelling
+                    user,time/"1,001",1/1001,2     | line 3: field user: the number is that of line 2 in another spelling
+                    user,time/a,1/a,20260302090000 | line 3: field time: the number looks like a date
+                    user,time/a,20260302           | line 2: field time: the number looks like a date
+                    user,time/a,46083.375          | line 2: field time: the number looks like a spreadsheet
                     """)
     void refusesUnusableFile(String lines, String expected) throws IOException {
         CommandResult result = runJsonJob(lines.replace('/', '\n'));
@@ -140,5 +148,41 @@ class RunCommandTest {
     @Test
     void warnsAboutSeconds() throws IOException {
         assertThat(runJsonJob("user,time\nann,1772442000").stderr()).contains("line 2", "looks like seconds");
+    }
+
+    @Test
+    void keysPassThroughUnchanged() throws IOException {
+        assertThat(runJsonJob("user,time\n\"K9 \",1\n\"K9\",1\n K9 ,1\n6212345678901234567,1\nNULL,1")
+                        .stdout())
+                .contains(
+                        "\"user\":\"K9 \",\"window_end\":1000,\"count_2s\":1",
+                        "\"user\":\"K9\",\"window_end\":1000,\"count_2s\":2",
+                        "\"user\":\"6212345678901234567\"",
+                        "missing_key")
+                .doesNotContain("NULL");
+    }
+
+    @Test
+    void rowWithoutAWindowKeyCountsInTheOtherStages() throws IOException {
+        List<String> rows = Files.readAllLines(EXAMPLE_CSV);
+        rows.set(2, rows.get(2).replace(",77,", ",,"));
+        CommandResult result = runJob(EXAMPLE_JOB, String.join("\n", rows.subList(0, 3)));
+        assertThat(result.stdout())
+                .contains(
+                        "\"card_id\":1001,\"window_end\":1772442004501,\"count_10s\":2",
+                        "\"merchant_id\":null",
+                        "missing_key");
+    }
+
+    @Test
+    void readsGzipAndNamesOtherFormats() throws IOException {
+        Path file = directory.resolve("input.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            Files.copy(EXAMPLE_CSV, output);
+        }
+        assertThat(runJob(EXAMPLE_JOB, file)).isEqualTo(runJob(EXAMPLE_JOB, EXAMPLE_CSV));
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 200));
+        assertThat(runJob(EXAMPLE_JOB, file).stderr()).contains("gzip data is damaged or truncated");
+        assertThat(runJob(EXAMPLE_JOB, "PK\u0003\u0004").stderr()).contains("a zip archive");
     }
 }

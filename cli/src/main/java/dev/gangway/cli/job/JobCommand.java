@@ -3,11 +3,15 @@ package dev.gangway.cli.job;
 import static dev.gangway.cli.command.Help.EXAMPLE;
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.Output;
 import dev.gangway.cli.run.RunCommand;
+import dev.gangway.protocol.admin.AdminClient;
+import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.job.JobFileException;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
@@ -16,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code job} commands. */
@@ -82,12 +87,29 @@ public final class JobCommand {
 
     @Command(
             name = "update",
-            description = "Change a job's parallelism, or add or remove window stages. State and output topics stay.",
+            description =
+                    "Change a job's parallelism, add or remove window stages, or append optional fields to its schema."
+                            + " State and output topics stay.",
             footer = EXAMPLE + "job update --dir /tmp/gangway card-velocity.yaml")
-    void updateJob(@Mixin ClusterTarget target, @Mixin JobFile file, @Mixin Output output)
+    void updateJob(
+            @Mixin ClusterTarget target,
+            @Mixin JobFile file,
+            @Option(names = "--dry-run", description = "Check the update and print its changes, but make none.")
+                    boolean dryRun,
+            @Mixin Output output)
             throws IOException, JobFileException {
         var request = new AdminRequest.UpdateJob(createRequestId(), file.parseSpec());
-        printState(target.createClient().updateJob(request), output);
+        AdminClient client = target.createClient();
+        UpdatePlan plan = client.planUpdate(request);
+        if (dryRun) {
+            output.printResult(plan, () -> JobText.formatChanges(plan) + "\nThis was a dry run: nothing was changed.");
+            return;
+        }
+        JobStatus status = client.updateJob(request);
+        ObjectNode result = AdminJson.createMapper().valueToTree(status);
+        output.printResult(
+                result.putPOJO("changes", plan.changes()),
+                () -> JobText.formatChanges(plan) + "\n" + JobText.formatOutcome(status));
     }
 
     @Command(
@@ -115,6 +137,6 @@ public final class JobCommand {
     }
 
     private static void printState(JobStatus status, Output output) {
-        output.printResult(status, () -> "Job " + status.name() + " is " + JobText.formatState(status) + ".");
+        output.printResult(status, () -> JobText.formatOutcome(status));
     }
 }

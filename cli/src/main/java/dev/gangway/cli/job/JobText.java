@@ -3,6 +3,7 @@ package dev.gangway.cli.job;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.job.ByteSize;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.WatermarkHold;
@@ -18,6 +19,20 @@ final class JobText {
 
     static String formatState(JobStatus job) {
         return job.state() + (job.reason().isEmpty() ? "" : " (" + job.reason() + ")");
+    }
+
+    /** The state after a command, and the limits of the job's rows. */
+    static String formatOutcome(JobStatus job) {
+        return "Job " + job.name() + " is " + formatState(job) + "."
+                + job.coverage().stream()
+                        .map(limit -> "\nCoverage: " + limit.detail() + ".")
+                        .collect(Collectors.joining());
+    }
+
+    static String formatChanges(UpdatePlan plan) {
+        return plan.changes().isEmpty()
+                ? "No changes to job " + plan.name() + "."
+                : "Changes to job " + plan.name() + ":\n  " + String.join("\n  ", plan.changes());
     }
 
     static String formatSpec(JobSpec spec) {
@@ -63,6 +78,10 @@ final class JobText {
                 .addRow("Attempt:", job.attempt())
                 .addRow("Committed epoch:", job.committedEpoch())
                 .addRow("Committed watermark:", formatWatermark(job.committedWatermark()));
+        if (job.startMs() != null) {
+            summary.addRow("Rows from:", formatWatermark(job.startMs()));
+        }
+        job.coverage().forEach(limit -> summary.addRow("Coverage:", limit.detail()));
         JobStatus.WatermarkHolder holder = job.watermarkHolder();
         if (holder != null) {
             WatermarkHold hold = holder.hold();

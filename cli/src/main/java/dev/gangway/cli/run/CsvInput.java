@@ -2,24 +2,29 @@ package dev.gangway.cli.run;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.operators.format.CountRowEncoder;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.avro.Schema;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns CSV rows into JSON objects. The header is the first line that, with one of the usual delimiters, has a column
@@ -30,11 +35,22 @@ import org.apache.commons.csv.CSVRecord;
 final class CsvInput {
     private static final String DELIMITERS = ",;\t|";
     private static final int MAX_HEADER_LINE = 50;
-    private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
+    private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,17}");
 
     /** How a spreadsheet saves a long number, after it has dropped most digits. */
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+)?E\\+[0-9]+");
 
+    /** How databases, data frames and spreadsheets export an absent value. As a key it would merge unrelated rows. */
+    private static final Set<String> ABSENT_KEYS = Set.of("NULL", "null", "\\N", "NaN", "nan", "#N/A", "<NA>");
+
+    private static final Pattern SERIAL_DATE = Pattern.compile("[0-9]{5}[.,][0-9]+");
+
+    private final Map<String, KeySpellings> spellingsByKeyField = new HashMap<>();
+
+    /** The Avro fields that cannot be absent, and whose empty cell is therefore an empty string. */
+    private final Set<String> stringFields = new HashSet<>();
+
+    private final @Nullable String timeField;
     private final Set<String> requiredFields = new LinkedHashSet<>();
     private final List<String> knownFields = new ArrayList<>();
 
@@ -46,13 +62,26 @@ final class CsvInput {
             requiredFields.add(deduplicate.keyField());
         }
         job.windows().forEach(window -> requiredFields.add(window.keyField()));
-        if (job.source().eventTimeField() != null) {
-            requiredFields.add(job.source().eventTimeField());
+        requiredFields.forEach(field -> spellingsByKeyField.put(field, new KeySpellings(field)));
+        timeField = job.source().eventTimeField();
+        if (timeField != null) {
+            requiredFields.add(timeField);
         }
         knownFields.addAll(requiredFields);
         String schema = job.source().schema();
         if (schema != null) {
-            AvroSchemas.parseSchema(schema).getFields().forEach(field -> knownFields.add(field.name()));
+            for (Schema.Field field : AvroSchemas.parseSchema(schema).getFields()) {
+                knownFields.add(field.name());
+                if (field.schema().getType() == Schema.Type.STRING
+                        && !field.hasDefaultValue()
+                        && !requiredFields.contains(field.name())) {
+                    stringFields.add(field.name());
+                }
+                if (AvroSchemas.removeNullBranch(field.schema()).getType() == Schema.Type.LONG) {
+                    // The conversion gives every spelling the same value.
+                    spellingsByKeyField.remove(field.name());
+                }
+            }
         }
     }
 
@@ -62,8 +91,10 @@ final class CsvInput {
         long line = header.line + 1L;
         try (CSVParser parser = header.format.parse(reader)) {
             for (CSVRecord record : parser) {
-                List<String> cells = record.stream().map(String::strip).toList();
-                if (!cells.equals(header.cells) && !cells.stream().allMatch(String::isEmpty)) {
+                // The parser has removed the spaces around a cell, but not those inside its quotes.
+                List<String> cells = record.toList();
+                if (!cells.stream().map(String::strip).toList().equals(header.cells)
+                        && !cells.stream().allMatch(String::isBlank)) {
                     convertRow(line, cells, header.fields, sink);
                 }
                 line = header.line + parser.getCurrentLineNumber() + 1;
@@ -151,7 +182,7 @@ final class CsvInput {
         ObjectNode row = JsonNodeFactory.instance.objectNode();
         for (int index = 0; index < cells.size(); index++) {
             String cell = cells.get(index);
-            if (cell.isEmpty()) {
+            if (cell.isEmpty() && !(index < fields.size() && stringFields.contains(fields.get(index)))) {
                 continue;
             }
             if (index >= fields.size()) {
@@ -163,8 +194,23 @@ final class CsvInput {
                 throw new InputFileException("line " + line + ": field " + field
                         + ": the number is in scientific notation; export all digits");
             }
-            if (INTEGER.matcher(cell).matches()) {
-                row.put(field, new BigInteger(cell));
+            if (requiredFields.contains(field) && ABSENT_KEYS.contains(cell)) {
+                continue;
+            }
+            if (field.equals(timeField)) {
+                cell = cell.strip();
+                if (SERIAL_DATE.matcher(cell).matches()) {
+                    throw new InputFileException(
+                            "line " + line + ": field " + field
+                                    + ": the number looks like a spreadsheet's serial date; export it as ISO 8601 with an offset");
+                }
+            }
+            KeySpellings spellings = spellingsByKeyField.get(field);
+            if (spellings != null) {
+                spellings.checkCell(cell, line);
+            }
+            if (INTEGER.matcher(cell).matches() && CountRowEncoder.isSafeInteger(Long.parseLong(cell))) {
+                row.put(field, Long.parseLong(cell));
             } else {
                 row.put(field, cell);
             }

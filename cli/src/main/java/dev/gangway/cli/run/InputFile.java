@@ -1,12 +1,15 @@
 package dev.gangway.cli.run;
 
+import dev.gangway.cli.command.TextInput;
 import dev.gangway.protocol.job.JobSpec;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.LineNumberReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.yaml.snakeyaml.reader.UnicodeReader;
+import java.util.zip.ZipException;
 
 /** Reads the input of {@code job run}: JSON Lines if the first text begins with a brace, and CSV otherwise. */
 final class InputFile {
@@ -16,13 +19,16 @@ final class InputFile {
         if (Files.isDirectory(file)) {
             throw new InputFileException("expected a file; found a directory");
         }
-        try (LineNumberReader reader = new LineNumberReader(new UnicodeReader(Files.newInputStream(file)))) {
+        try (InputStream input = Files.newInputStream(file);
+                LineNumberReader reader = TextInput.openReader(input, file.toString())) {
             try {
                 readLines(reader, job, sink);
             } catch (CharacterCodingException error) {
                 throw new InputFileException(
                         "invalid UTF-8 in or after line " + (reader.getLineNumber() + 1) + "; save the file as UTF-8");
             }
+        } catch (ZipException | EOFException error) {
+            throw new InputFileException("the gzip data is damaged or truncated");
         }
     }
 

@@ -19,6 +19,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,13 @@ final class LocalSource implements RowSink, EventSink {
 
     private static final long MAX_SECONDS = 9_999_999_999L;
 
+    /** yyyyMMdd, yyyyMMddHHmm or yyyyMMddHHmmss. */
+    private static final Pattern COMPACT_DATE =
+            Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-3])([0-5]\\d){1,2})?");
+
+    /** As milliseconds, the last of those formats lies after the year 2500. The others may be real times before 1977. */
+    private static final long MIN_COMPACT_SECONDS = 19_000_000_000_000L;
+
     private final JobSpec job;
     private final long appendTimeMs;
     private final EventSink downstream;
@@ -42,6 +50,9 @@ final class LocalSource implements RowSink, EventSink {
     private final ExceptionRows exceptionRows;
     private final RecordBatchWriter batchWriter = new RecordBatchWriter();
     private long eventCount;
+    private long compactDateCount;
+    private long firstCompactDateLine;
+    private boolean hasCompactSeconds;
     private long exceptionCount;
     private String firstException = "";
     private long firstSecondsLine;
@@ -53,7 +64,7 @@ final class LocalSource implements RowSink, EventSink {
         appendTimeMs = job.source().eventTimeField() == null ? System.currentTimeMillis() : LATEST_APPEND_TIME_MS;
         this.downstream = downstream;
         exceptionRows = new ExceptionRows(job.source().describeEventTime());
-        source = new SourceOperator(LocalStages.createLocalJob(job, job.source().format()), this);
+        source = new SourceOperator(job, this);
         codec = new ValueCodec(
                 new TopicSchema(job.source().format(), job.source().schema()));
     }
@@ -88,6 +99,11 @@ final class LocalSource implements RowSink, EventSink {
     @Override
     public void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset) {
         eventCount++;
+        if (isCompactDate(effectiveTime)) {
+            compactDateCount++;
+            firstCompactDateLine = firstCompactDateLine == 0 ? offset : firstCompactDateLine;
+            hasCompactSeconds |= effectiveTime >= MIN_COMPACT_SECONDS;
+        }
         if (firstSecondsLine == 0 && effectiveTime >= MIN_SECONDS && effectiveTime <= MAX_SECONDS) {
             firstSecondsLine = offset;
         }
@@ -113,6 +129,19 @@ final class LocalSource implements RowSink, EventSink {
     public void requireValidRows() {
         if (exceptionCount > 0) {
             throw new InputFileException(firstException);
+        }
+    }
+
+    private static boolean isCompactDate(long timeMs) {
+        return COMPACT_DATE.matcher(Long.toString(timeMs)).matches();
+    }
+
+    /** Throws {@link InputFileException} if the times are dates without separators, which have no offset. */
+    void requireEpochTimes() {
+        if (hasCompactSeconds || (compactDateCount > 0 && compactDateCount == eventCount)) {
+            throw new InputFileException(
+                    "line " + firstCompactDateLine + ": field " + job.source().eventTimeField()
+                            + ": the number looks like a date such as yyyyMMddHHmmss; expected epoch milliseconds or ISO 8601 with an offset, such as 2024-01-31T23:59:00Z");
         }
     }
 

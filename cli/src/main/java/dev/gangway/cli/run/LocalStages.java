@@ -7,8 +7,12 @@ import dev.gangway.operators.source.EventSink;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The keyed stages of a job in one thread, with one key group each. They buffer all input for a single barrier. */
@@ -17,20 +21,19 @@ final class LocalStages implements LocalExecutor.Storage {
     private final RowPrinter printer;
     private final LocalExecutor executor;
 
-    LocalStages(JobSpec fileJob, RowPrinter printer) {
+    /** {@code job} comes from {@link #createLocalJob}. */
+    LocalStages(JobSpec job, RowPrinter printer) {
         this.printer = printer;
-        // In these stages the format only selects the encoding of count rows.
-        JobPlan plan = JobPlan.compileJob(createLocalJob(fileJob, JobSpec.Format.JSON));
-        executor = new LocalExecutor(plan, this, true, memory);
+        executor = new LocalExecutor(JobPlan.compileJob(job), this, true, memory);
     }
 
     /** {@code job} as a backfill with one key group. */
-    static JobSpec createLocalJob(JobSpec job, JobSpec.Format format) {
+    static JobSpec createLocalJob(JobSpec job) {
         JobSpec.Source source = job.source();
         JobSpec.Source localSource = new JobSpec.Source(
                 source.topic(),
-                format,
-                source.schema(),
+                source.format(),
+                source.schema() == null ? null : allowMissingKeys(job, source.schema()),
                 source.eventTimeField(),
                 source.maxOutOfOrdernessMs(),
                 source.maxClockSkewMs(),
@@ -39,6 +42,22 @@ final class LocalStages implements LocalExecutor.Storage {
                 JobSpec.Mode.BACKFILL,
                 JobSpec.Source.EARLIEST);
         return new JobSpec(job.name(), 1, 1, 1, localSource, job.deduplicate(), job.windows(), job.exceptionsTopic());
+    }
+
+    /** A row without a window's key concerns only that stage, although the job's schema cannot encode it. */
+    private static String allowMissingKeys(JobSpec job, String schemaText) {
+        Schema schema = AvroSchemas.parseSchema(schemaText);
+        List<Schema.Field> fields = new ArrayList<>();
+        for (Schema.Field field : schema.getFields()) {
+            boolean isWindowKey =
+                    job.windows().stream().anyMatch(window -> window.keyField().equals(field.name()));
+            fields.add(new Schema.Field(
+                    field,
+                    isWindowKey && !field.schema().isUnion()
+                            ? Schema.createUnion(field.schema(), Schema.create(Schema.Type.NULL))
+                            : field.schema()));
+        }
+        return AvroSchemas.replaceFields(schema, fields).toString();
     }
 
     EventSink getEventSink() {

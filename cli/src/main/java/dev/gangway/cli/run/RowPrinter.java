@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.topic.ValueCodec;
+import dev.gangway.coordinator.topic.OutputSchemas;
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.format.CountRowEncoder;
 import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.JobSpec;
@@ -47,7 +49,14 @@ final class RowPrinter {
     }
 
     private BatchSink createCountSink(JobSpec.Window window) {
-        return createSink(window.outputTopic(), JSON::decodeValue);
+        ValueCodec codec = new ValueCodec(OutputSchemas.buildCountSchema(job, window));
+        return createSink(window.outputTopic(), value -> {
+            ObjectNode row = (ObjectNode) codec.decodeValue(value);
+            JsonNode key = row.path(window.keyField());
+            return key.isLong() && !CountRowEncoder.isSafeInteger(key.longValue())
+                    ? row.put(window.keyField(), key.asText())
+                    : row;
+        });
     }
 
     /** A file has no watermark. */

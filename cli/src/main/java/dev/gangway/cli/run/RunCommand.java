@@ -33,7 +33,7 @@ public final class RunCommand implements Callable<Integer> {
             names = "--input",
             required = true,
             paramLabel = "DATA",
-            description = "A JSON Lines file, or a CSV file with a header, in UTF-8.")
+            description = "A JSON Lines file, or a CSV file with a header, in UTF-8, optionally compressed with gzip.")
     private Path inputFile;
 
     @Option(names = "--json", description = "Has no effect: the output is always JSON.")
@@ -41,7 +41,7 @@ public final class RunCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, JobFileException {
-        JobSpec job = JobFileParser.parseJobFile(jobFile);
+        JobSpec job = LocalStages.createLocalJob(JobFileParser.parseJobFile(jobFile));
         try {
             runJob(job);
         } catch (InputFileException error) {
@@ -62,6 +62,7 @@ public final class RunCommand implements Callable<Integer> {
             source.requireValidRows();
         }
 
+        source.requireEpochTimes();
         stages.writeRows();
         stdout.flush();
         for (String warning : source.listWarnings()) {

@@ -4,28 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.gangway.operators.format.TimeParser;
 import dev.gangway.protocol.job.AvroSchemas;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericFixed;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -35,28 +32,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts between Avro binary datums and plain JSON. Avro's own JSON encoding is unsuitable for typing by hand: it
  * wraps union values in objects and writes bytes as control characters. Here a union value is bare, 16 fixed bytes are
- * a UUID, other bytes are hexadecimal, and a timestamp may be ISO 8601.
+ * a UUID, other bytes are hexadecimal, a decimal is a number, and a time may be ISO 8601.
  *
  * <p>An invalid value causes an {@link IllegalArgumentException} that names the field and never the value.
  */
 final class AvroJsonConverter {
-    private static final int UUID_BYTES = 16;
+
+    private static final int MAX_IGNORED_FIELDS = 10;
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+    private final Set<String> ignoredFields = new TreeSet<>();
     private final Schema schema;
     private final GenericDatumWriter<Object> writer;
-    private final GenericDatumReader<Object> reader;
+    private final IdentityHashMap<Schema, GenericDatumReader<Object>> scalarReaders = new IdentityHashMap<>();
+    private final int requiredFieldCount;
 
     AvroJsonConverter(Schema schema) {
         this.schema = schema;
         writer = new GenericDatumWriter<>(schema);
-        reader = new GenericDatumReader<>(schema);
+        requiredFieldCount = schema.getType() == Schema.Type.RECORD ? AvroSchemas.countRequiredFields(schema) : 0;
+    }
+
+    Set<String> getIgnoredFields() {
+        return ignoredFields;
     }
 
     byte[] encodeAvro(JsonNode json) throws IOException {
+        json.fieldNames().forEachRemaining(name -> {
+            if (schema.getType() == Schema.Type.RECORD
+                    && schema.getField(name) == null
+                    && ignoredFields.size() < MAX_IGNORED_FIELDS) {
+                ignoredFields.add(name);
+            }
+        });
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         writer.write(
-                convertToDatum(json, schema, schema.getName()),
+                schema.getType() == Schema.Type.RECORD
+                        ? convertRecord(json, schema, schema.getName())
+                        : convertToDatum(json, schema, schema.getName()),
                 EncoderFactory.get().directBinaryEncoder(bytes, null));
         return bytes.toByteArray();
     }
@@ -64,11 +77,13 @@ final class AvroJsonConverter {
     JsonNode decodeAvro(byte[] value) {
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         try {
-            Object datum = reader.read(null, decoder);
+            JsonNode json = schema.getType() == Schema.Type.RECORD
+                    ? readRecord(decoder, schema, requiredFieldCount)
+                    : readDatum(decoder, schema);
             if (decoder.isEnd()) {
-                return convertToJson(datum);
+                return json;
             }
-        } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException error) {
+        } catch (IOException | RuntimeException | StackOverflowError error) {
             throw new IllegalArgumentException("the value does not match schema " + schema.getName(), error);
         }
         throw new IllegalArgumentException("the value has trailing bytes");
@@ -76,7 +91,17 @@ final class AvroJsonConverter {
 
     private static @Nullable Object convertToDatum(JsonNode json, Schema schema, String field) {
         return switch (schema.getType()) {
-            case RECORD -> convertRecord(requireType(json, json.isObject(), schema, field), schema, field);
+            case RECORD -> {
+                // Only the top-level record ignores unknown fields, so that a union finds the branch that keeps them
+                // all.
+                requireType(json, json.isObject(), schema, field).fieldNames().forEachRemaining(name -> {
+                    if (schema.getField(name) == null) {
+                        throw new IllegalArgumentException(
+                                "field " + field + " has a member that " + schema.getName() + " lacks");
+                    }
+                });
+                yield convertRecord(json, schema, field);
+            }
             case UNION -> convertUnion(json, schema, field);
             case ARRAY -> {
                 List<@Nullable Object> elements = new ArrayList<>();
@@ -102,8 +127,11 @@ final class AvroJsonConverter {
                 String text = requireType(json, json.isTextual() || json.isNumber(), schema, field)
                         .asText();
                 try {
-                    yield parseScalar(text, schema);
-                } catch (IllegalArgumentException | DateTimeException | ArithmeticException error) {
+                    yield AvroScalars.parseScalar(text, schema);
+                } catch (IllegalArgumentException
+                        | DateTimeException
+                        | ArithmeticException
+                        | AvroRuntimeException error) {
                     throw createTypeError(json, schema, field);
                 }
             }
@@ -123,10 +151,30 @@ final class AvroJsonConverter {
         return record;
     }
 
-    /** Takes the first branch that accepts the value, preferring numeric branches for numbers and others for text. */
+    /** Branches from which the value reads back with the same JSON type and text come first. */
+    private static int rankBranch(Schema branch, JsonNode json) {
+        if (json.isNumber()) {
+            boolean floating = branch.getType() == Schema.Type.FLOAT || branch.getType() == Schema.Type.DOUBLE;
+            return !AvroScalars.isNumeric(branch)
+                    ? 3
+                    : floating == json.isIntegralNumber() ? 2 : branch.getType() == Schema.Type.FLOAT ? 1 : 0;
+        }
+        return switch (branch.getType()) {
+            case ENUM, ARRAY, NULL -> 0;
+            case STRING -> 1;
+            case RECORD -> branch.getFields().size() == json.size() ? 0 : 2;
+            default -> branch.getType() == Schema.Type.MAP ? 1 : 3;
+        };
+    }
+
+    /** Takes the first branch that holds the value, in the order of {@link #rankBranch}. */
     private static @Nullable Object convertUnion(JsonNode json, Schema schema, String field) {
         List<Schema> branches = new ArrayList<>(schema.getTypes());
-        branches.sort(Comparator.comparing(branch -> isNumeric(branch) != json.isNumber()));
+        branches.sort(Comparator.comparingInt(branch -> rankBranch(branch, json)));
+        if (json.isNumber() && branches.stream().anyMatch(AvroScalars::isNumeric)) {
+            // A number that no numeric branch holds must not become bytes.
+            branches.removeIf(branch -> !AvroScalars.isNumeric(branch) && branch.getType() != Schema.Type.STRING);
+        }
         IllegalArgumentException error = createTypeError(json, schema, field);
         for (Schema branch : branches) {
             try {
@@ -138,42 +186,6 @@ final class AvroJsonConverter {
         throw error;
     }
 
-    private static boolean isNumeric(Schema schema) {
-        return switch (schema.getType()) {
-            case INT, LONG, FLOAT, DOUBLE -> true;
-            default -> false;
-        };
-    }
-
-    private static Object parseScalar(String text, Schema schema) {
-        return switch (schema.getType()) {
-            case INT -> Integer.valueOf(new BigDecimal(text).intValueExact());
-            case LONG ->
-                Long.valueOf(text.contains(":") ? parseTimestamp(text, schema) : new BigDecimal(text).longValueExact());
-            case FLOAT -> Float.valueOf(text);
-            case DOUBLE -> Double.valueOf(text);
-            case BYTES -> ByteBuffer.wrap(HexFormat.of().parseHex(text));
-            case FIXED ->
-                requireValid(new GenericData.Fixed(schema, HexFormat.of().parseHex(text.replace("-", ""))), schema);
-            case ENUM -> requireValid(new GenericData.EnumSymbol(schema, text), schema);
-            default -> text;
-        };
-    }
-
-    private static long parseTimestamp(String text, Schema schema) {
-        long unitsPerMs = AvroSchemas.findTimeUnitsPerMs(schema).orElse(1);
-        Instant time = TimeParser.parseIsoTime(text);
-        return Math.multiplyExact(time.toEpochMilli(), unitsPerMs)
-                + time.get(ChronoField.NANO_OF_SECOND) % 1_000_000 * unitsPerMs / 1_000_000;
-    }
-
-    private static Object requireValid(Object datum, Schema schema) {
-        if (!GenericData.get().validate(schema, datum)) {
-            throw new IllegalArgumentException("invalid " + schema.getName());
-        }
-        return datum;
-    }
-
     private static JsonNode requireType(JsonNode json, boolean matches, Schema schema, String field) {
         if (!matches) {
             throw createTypeError(json, schema, field);
@@ -182,47 +194,60 @@ final class AvroJsonConverter {
     }
 
     private static IllegalArgumentException createTypeError(JsonNode json, Schema schema, String field) {
-        String expected = schema.getType() != Schema.Type.FIXED
-                ? schema.getName()
-                : schema.getFixedSize() == UUID_BYTES ? "UUID" : 2 * schema.getFixedSize() + " hexadecimal digits";
-        return new IllegalArgumentException(
-                "field " + field + (json.isMissingNode() ? " is missing" : " is invalid") + "; expected " + expected);
+        return new IllegalArgumentException("field " + field + (json.isMissingNode() ? " is missing" : " is invalid")
+                + "; expected " + AvroScalars.describeType(schema));
     }
 
-    private static JsonNode convertToJson(@Nullable Object datum) {
-        if (datum instanceof GenericRecord record) {
-            ObjectNode object = NODES.objectNode();
-            record.getSchema()
-                    .getFields()
-                    .forEach(field -> object.set(field.name(), convertToJson(record.get(field.pos()))));
-            return object;
-        } else if (datum instanceof Map<?, ?> entries) {
-            ObjectNode object = NODES.objectNode();
-            entries.forEach((key, value) -> object.set(key.toString(), convertToJson(value)));
-            return object;
-        } else if (datum instanceof List<?> elements) {
-            ArrayNode array = NODES.arrayNode();
-            elements.forEach(element -> array.add(convertToJson(element)));
-            return array;
-        } else if (datum instanceof GenericFixed fixed) {
-            return NODES.textNode(formatFixed(fixed.bytes()));
-        } else if (datum instanceof ByteBuffer buffer) {
-            byte[] bytes = new byte[buffer.remaining()];
-            buffer.get(bytes);
-            return NODES.textNode(HexFormat.of().formatHex(bytes));
-        } else if (datum == null) {
-            return NODES.nullNode();
+    /** The fields from {@code requiredFieldCount} on have their defaults if the value ends before them. */
+    private JsonNode readRecord(BinaryDecoder decoder, Schema record, int requiredFieldCount) throws IOException {
+        ObjectNode object = NODES.objectNode();
+        for (Schema.Field field : record.getFields()) {
+            BinaryDecoder source = field.pos() >= requiredFieldCount && decoder.isEnd()
+                    ? DecoderFactory.get().binaryDecoder(Objects.requireNonNull(AvroSchemas.encodeDefault(field)), null)
+                    : decoder;
+            object.set(field.name(), readDatum(source, field.schema()));
         }
-        return datum instanceof Number || datum instanceof Boolean
-                ? NODES.pojoNode(datum)
-                : NODES.textNode(datum.toString());
+        return object;
     }
 
-    private static String formatFixed(byte[] bytes) {
-        if (bytes.length != UUID_BYTES) {
-            return HexFormat.of().formatHex(bytes);
-        }
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        return new UUID(buffer.getLong(), buffer.getLong()).toString();
+    private JsonNode readDatum(BinaryDecoder decoder, Schema type) throws IOException {
+        return switch (type.getType()) {
+            case RECORD -> readRecord(decoder, type, Integer.MAX_VALUE);
+            case UNION -> readDatum(decoder, type.getTypes().get(decoder.readIndex()));
+            case NULL -> NODES.nullNode();
+            case STRING -> NODES.textNode(readString(decoder));
+            case ARRAY -> {
+                ArrayNode array = NODES.arrayNode();
+                for (long count = decoder.readArrayStart();
+                        count > 0;
+                        count = count > 1 ? count - 1 : decoder.arrayNext()) {
+                    array.add(readDatum(decoder, type.getElementType()));
+                }
+                yield array;
+            }
+            case MAP -> {
+                ObjectNode object = NODES.objectNode();
+                for (long count = decoder.readMapStart();
+                        count > 0;
+                        count = count > 1 ? count - 1 : decoder.mapNext()) {
+                    object.set(readString(decoder), readDatum(decoder, type.getValueType()));
+                }
+                yield object;
+            }
+            default ->
+                AvroScalars.formatScalar(
+                        scalarReaders
+                                .computeIfAbsent(type, key -> new GenericDatumReader<>(key))
+                                .read(null, decoder),
+                        type);
+        };
+    }
+
+    /** Avro's own method would replace invalid UTF-8. */
+    private static String readString(BinaryDecoder decoder) throws IOException {
+        return StandardCharsets.UTF_8
+                .newDecoder()
+                .decode(decoder.readBytes(null))
+                .toString();
     }
 }

@@ -154,9 +154,13 @@ public final class TopicCommand {
         if (status.kind() != TopicKind.INPUT) {
             throw CommandException.createUsageError("topic=" + topic.name + " is an output; only its job can write it");
         }
-        var producer = new TopicProducer(
-                topic.cluster.createKafkaConfig(client), topic.name, schema.createCodec(client, topic.name));
+        ValueCodec codec = schema.createCodec(client, topic.name);
+        var producer = new TopicProducer(topic.cluster.createKafkaConfig(client), topic.name, codec);
         long recordCount = inputFile == null ? producer.produceStream(System.in) : producer.produceFile(inputFile);
+        if (!codec.getIgnoredFields().isEmpty()) {
+            output.printProgress("gangway: the schema has no fields " + codec.getIgnoredFields()
+                    + ", so their values were not stored");
+        }
         output.printResult(
                 Map.of("record_count", recordCount),
                 () -> "Appended " + recordCount + (recordCount == 1 ? " record to " : " records to ") + topic.name

@@ -2,6 +2,7 @@ package dev.gangway.cli.topic;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.gangway.cli.command.CommandException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -94,7 +95,7 @@ final class TopicConsumer {
             return;
         }
         try {
-            JsonNode value = codec.decodeValue(record.value());
+            String value = codec.formatValue(record.value());
             stdout.print((includeMetadata ? addMetadata(record, value) : value) + "\n");
             printedCount++;
         } catch (IllegalArgumentException error) {
@@ -106,13 +107,13 @@ final class TopicConsumer {
         }
     }
 
-    private static JsonNode addMetadata(ConsumerRecord<byte[], byte[]> record, JsonNode value) {
+    private static JsonNode addMetadata(ConsumerRecord<byte[], byte[]> record, String value) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("partition", record.partition())
                 .put("offset", record.offset())
                 .put("timestamp", record.timestamp())
                 .put("key", record.key() == null ? null : new String(record.key(), StandardCharsets.UTF_8))
-                .set("value", value);
+                .putRawValue("value", new RawValue(value));
     }
 }

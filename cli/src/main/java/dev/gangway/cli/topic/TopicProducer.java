@@ -1,11 +1,9 @@
 package dev.gangway.cli.topic;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.command.TextInput;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.LineNumberReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -74,7 +72,7 @@ final class TopicProducer {
     }
 
     private void readValues(InputStream input, Consumer<byte[]> sink) throws IOException {
-        LineNumberReader reader = new LineNumberReader(new InputStreamReader(input, UTF_8.newDecoder()));
+        LineNumberReader reader = TextInput.openReader(input, "the input");
         try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 String text = (line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line).strip();

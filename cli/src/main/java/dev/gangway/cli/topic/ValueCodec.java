@@ -2,12 +2,18 @@ package dev.gangway.cli.topic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueCodec {
     private final ObjectMapper mapper = new ObjectMapper()
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
     private final @Nullable AvroJsonConverter avro;
+
+    /** Reads a number with a fraction as a BigDecimal, except negative zero, which only a double holds. */
+    private static final class ExactNumberParser extends JsonParserDelegate {
+        ExactNumberParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public NumberTypeFP getNumberTypeFP() throws IOException {
+            return getText().matches("-[0.]+([eE].*)?") ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
+        }
+    }
 
     public ValueCodec(TopicSchema schema) {
         avro = schema.schema() == null ? null : new AvroJsonConverter(AvroSchemas.parseSchema(schema.schema()));
@@ -29,6 +48,35 @@ public final class ValueCodec {
         return avro == null ? text : avro.encodeAvro(object);
     }
 
+    /** The names of the top-level fields that {@link #encodeValue} has left out, because the schema lacks them. */
+    Set<String> getIgnoredFields() {
+        return avro == null ? Set.of() : avro.getIgnoredFields();
+    }
+
+    /** The value as one line of JSON. The numbers of a JSON value keep their text. */
+    public String formatValue(byte @Nullable [] value) {
+        JsonNode object = decodeValue(value);
+        return avro != null || value == null ? object.toString() : compactText(value);
+    }
+
+    /** Copies each token as it is written: a tree would change -0.0, 1e3 and repeated names. */
+    private String compactText(byte[] value) {
+        StringWriter text = new StringWriter();
+        try (JsonParser parser = mapper.createParser(value);
+                JsonGenerator generator = mapper.createGenerator(text)) {
+            while (parser.nextToken() != null) {
+                if (parser.currentToken().isNumeric()) {
+                    generator.writeNumber(parser.getText());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+            }
+        } catch (IOException error) {
+            throw new IllegalArgumentException("the value is not valid JSON", error);
+        }
+        return text.toString();
+    }
+
     public JsonNode decodeValue(byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
@@ -37,9 +85,9 @@ public final class ValueCodec {
     }
 
     private JsonNode parseObject(byte[] text) {
-        try {
-            JsonNode object = mapper.readTree(text);
-            if (object.isObject()) {
+        try (JsonParser parser = new ExactNumberParser(mapper.createParser(text))) {
+            JsonNode object = mapper.readTree(parser);
+            if (object != null && object.isObject()) {
                 return object;
             }
         } catch (IOException error) {

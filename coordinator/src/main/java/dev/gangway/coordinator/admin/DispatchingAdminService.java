@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,11 @@ public final class DispatchingAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
         return dispatchCommand(service -> service.updateJob(request));
+    }
+
+    @Override
+    public CompletableFuture<UpdatePlan> planUpdate(AdminRequest.UpdateJob request) {
+        return dispatchCommand(service -> service.planUpdate(request));
     }
 
     @Override

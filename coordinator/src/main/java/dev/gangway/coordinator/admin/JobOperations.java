@@ -18,10 +18,15 @@ import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
+import dev.gangway.coordinator.topic.OutputSchemas;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
@@ -53,15 +58,16 @@ final class JobOperations {
     }
 
     /** Admission: the topics, the job and all of its slots are one command. */
-    void submitJob(Transaction transaction, JobSpec spec, RequestRecord request) {
+    void submitJob(Transaction transaction, JobSpec file, RequestRecord request) {
         Metadata metadata = transaction.getMetadata();
-        Job existing = metadata.findJob(spec.name());
+        Job existing = metadata.findJob(file.name());
         if (existing != null && !existing.state().hasEnded()) {
             throw new AdminException(
-                    Kind.CONFLICT, "job name " + spec.name() + " is in use by a job that is " + existing.state());
+                    Kind.CONFLICT, "job name " + file.name() + " is in use by a job that is " + existing.state());
         }
         long jobId = metadata.getNextJobId();
-        Topic input = metadata.findTopic(spec.source().topic());
+        Topic input = metadata.findTopic(file.source().topic());
+        JobSpec spec = JobSchemas.resolveSchema(input, file);
         JobDefinition definition;
         try {
             definition = JobDefinitions.defineJob(transaction, jobId, spec, clock.getWallClockMs());
@@ -86,18 +92,58 @@ final class JobOperations {
         Metadata metadata = transaction.getMetadata();
         Job job = requireUnendedJob(metadata, update.name());
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
+        Topic input = metadata.getTopic(job.definition().inputTopicId());
+        spec = spec.replaceSource(JobSchemas.mergeSchema(input, job, update));
+        validateSpec(spec);
+        applyUpdate(transaction, job, spec);
+        TopicOperations.applyOutputRetentions(transaction, update);
+        String topicSchema = input.schema() == null ? null : input.schema().schema();
+        String jobSchema = spec.source().schema();
+        if (!spec.source().equals(job.spec().source())
+                && topicSchema != null
+                && jobSchema != null
+                && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
+            // 'topic produce' and 'topic consume' need the appended fields too.
+            TopicSchema extended = OutputSchemas.getInputSchema(spec);
+            transaction.addChange(new Change.PutTopic(new Topic(input.info(), 0, extended, input.schemaDeclared())));
+            adoptTopicSchema(transaction, input.info().name(), extended);
+        }
+    }
+
+    /** Makes the jobs that read the topic read the fields that {@code schema} appends, and refuses any other change. */
+    void adoptTopicSchema(Transaction transaction, String topic, TopicSchema schema) {
+        for (Job reader : listReaders(transaction.getMetadata(), topic)) {
+            Job job = transaction.getMetadata().getJob(reader.id());
+            applyUpdate(transaction, job, job.spec().replaceSource(JobSchemas.adoptTopicSchema(job, schema)));
+        }
+    }
+
+    static List<Job> listReaders(Metadata metadata, String topic) {
+        return metadata.getJobs().stream()
+                .filter(job ->
+                        !job.state().hasEnded() && job.spec().source().topic().equals(topic))
+                .toList();
+    }
+
+    private void applyUpdate(Transaction transaction, Job job, JobSpec spec) {
+        Metadata metadata = transaction.getMetadata();
         if (spec.equals(job.spec())) {
-            TopicOperations.applyOutputRetentions(transaction, update);
             return;
         }
-        if (!Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
+        boolean schemaChanged = !spec.source().equals(job.spec().source());
+        JobDefinition.Stage ids = job.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        if (schemaChanged && ids != null && ids.outputTopicId() != Deployment.NO_TOPIC) {
+            TopicInfo unique = metadata.getTopic(ids.outputTopicId()).info();
+            transaction.addChange(new Change.PutTopic(new Topic(unique, job.id(), OutputSchemas.getInputSchema(spec))));
+        }
+        if (schemaChanged
+                || !Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
             Fills.deleteFill(transaction, job.id());
             if (JobSwitches.hasStarted(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
         }
         JobDefinition definition = JobDefinitions.redefineJob(transaction, metadata.getJob(job.id()), spec);
-        TopicOperations.applyOutputRetentions(transaction, update);
         if (job.needsSlots()) {
             requireCompleteMembership();
             requireSlotsForUpdate(metadata, job, spec);

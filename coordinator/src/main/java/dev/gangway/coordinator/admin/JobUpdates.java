@@ -3,7 +3,6 @@ package dev.gangway.coordinator.admin;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
-import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ final class JobUpdates {
 
     private JobUpdates() {}
 
-    /** Returns {@code update} with the job's key group count and stage ids, or refuses it by field name. */
+    /** Returns {@code update} with the job's source, key group count and stage ids, or refuses it by field name. */
     static JobSpec mergeUpdate(JobDefinition job, JobSpec update) {
         JobSpec old = job.spec();
         // A file that names no max_parallelism has a default that follows its parallelism.
@@ -51,11 +50,7 @@ final class JobUpdates {
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
         requireEqual("source.topic", old, update, JobSpec.Source::topic);
         requireEqual("source.format", old, update, JobSpec.Source::format);
-        requireEqual(
-                "source.schema",
-                old,
-                update,
-                source -> Optional.ofNullable(source.schema()).map(AvroSchemas::parseSchema));
+
         requireEqual("source.event_time", old, update, source -> Optional.ofNullable(source.eventTimeField()));
         requireEqualOrDefault(
                 "source.max_out_of_orderness",
@@ -123,9 +118,8 @@ final class JobUpdates {
         if (!accessor.apply(old).equals(accessor.apply(update))) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
-                    field
-                            + " cannot be updated; an update may change parallelism and min_parallelism, and add or remove"
-                            + " entries of windows");
+                    field + " cannot be updated; an update may change parallelism and min_parallelism, add or remove"
+                            + " entries of windows, and append optional fields to source.schema");
         }
     }
 }

@@ -30,6 +30,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.admin.TopicStatus;
+import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.Comparator;
 import java.util.List;
@@ -143,6 +144,19 @@ public final class LeaderAdminService implements AdminService {
     }
 
     @Override
+    public CompletableFuture<UpdatePlan> planUpdate(AdminRequest.UpdateJob request) {
+        JobOperations.validateSpec(request.spec());
+        dataLossOperations.requireCurrentMetadata();
+        Job job = JobOperations.requireJob(store.getProposed(), request.spec().name());
+        Transaction trial = buildTransaction(transaction -> jobOperations.updateJob(transaction, request.spec()));
+        if (trial.getChanges().stream().anyMatch(this::allocatesIds)) {
+            dataLossOperations.requireConfirmedMetadata();
+        }
+        return CompletableFuture.completedFuture(new UpdatePlan(
+                job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id())));
+    }
+
+    @Override
     public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
         return executeRequest(
                 AdminEndpoint.CANCEL_JOB,
@@ -203,8 +217,20 @@ public final class LeaderAdminService implements AdminService {
         return executeRequest(
                 AdminEndpoint.ALTER_TOPIC,
                 request,
-                transaction -> TopicOperations.alterTopic(transaction, request),
-                () -> Optional.of(readTopic(request.name())));
+                transaction -> {
+                    TopicOperations.alterTopic(transaction, request);
+                    if (request.schema() != null) {
+                        jobOperations.adoptTopicSchema(transaction, request.name(), request.schema());
+                    }
+                },
+                () -> Optional.of(readTopic(request.name()))
+                        .filter(topic -> request.schema() == null || !hasSwitchingReader(topic.name())));
+    }
+
+    /** Producers may use an appended field only after the jobs have switched to it. */
+    private boolean hasSwitchingReader(String topic) {
+        return JobOperations.listReaders(store.getCommitted(), topic).stream()
+                .anyMatch(job -> job.state().holdsSlots() && job.fence().pendingSwitch() != null);
     }
 
     @Override

@@ -45,6 +45,7 @@ final class AdminApi {
             case GET_TOPIC_SCHEMA -> service.getTopicSchema(name);
             case SUBMIT_JOB -> service.submitJob(decoder.decodeRequest(AdminRequest.SubmitJob.class));
             case UPDATE_JOB -> service.updateJob(decoder.decodeRequest(AdminRequest.UpdateJob.class));
+            case PLAN_UPDATE -> service.planUpdate(decoder.decodeRequest(AdminRequest.UpdateJob.class));
             case CANCEL_JOB -> service.cancelJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));
             case SUSPEND_JOB -> service.suspendJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));
             case RESUME_JOB -> service.resumeJob(decoder.decodeRequest(AdminRequest.ChangeJob.class));

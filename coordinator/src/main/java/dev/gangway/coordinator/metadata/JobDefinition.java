@@ -90,8 +90,12 @@ public record JobDefinition(
     }
 
     public JobDefinition replaceStages(UnaryOperator<Stage> replacement) {
+        return replaceStages(spec, replacement);
+    }
+
+    public JobDefinition replaceStages(JobSpec newSpec, UnaryOperator<Stage> replacement) {
         return new JobDefinition(
-                spec,
+                newSpec,
                 inputTopicId,
                 inputPartitionCount,
                 exceptionsTopicId,

@@ -27,7 +27,10 @@ final class MetadataUpgrade {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
                 ((ObjectNode) source)
                         .put("retryTimeoutMs", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS)
-                        .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS);
+                        .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS)
+                        .putObject("decoding")
+                        .put("legacyRules", true)
+                        .putArray("formerSchemas");
             }
             JobUpgrade.convertJobs(record);
             record.findParents("retentionBytes")
@@ -40,6 +43,8 @@ final class MetadataUpgrade {
             for (JsonNode parent : record.findParents("info")) {
                 if (parent.get("info").has("brokerId")) {
                     ((ObjectNode) parent).putNull("zone");
+                } else if (parent.has("jobId")) {
+                    ((ObjectNode) parent).put("schemaDeclared", false);
                 }
             }
         }

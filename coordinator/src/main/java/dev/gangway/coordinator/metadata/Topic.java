@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * A topic.
  *
  * @param jobId the job that writes it; 0 for an input topic
+ * @param schemaDeclared whether a user has stated the schema, rather than the first job that read the topic
  */
-public record Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema) {
+public record Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema, boolean schemaDeclared) {
     public static final long DEFAULT_RETENTION_MS = TimeUnit.HOURS.toMillis(24);
+
+    public Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema) {
+        this(info, jobId, schema, false);
+    }
 }

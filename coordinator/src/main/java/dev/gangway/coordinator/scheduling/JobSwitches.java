@@ -6,6 +6,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,10 +68,16 @@ public final class JobSwitches {
         if (filled) {
             Fills.deleteFill(transaction, job.id());
         }
+        JobSpec.Source source = job.spec().source();
+        JobSpec spec = job.spec()
+                .replaceSource(
+                        source.replaceSchema(source.schema(), source.decoding().completeSwitch(watermark)));
         JobDefinition definition = job.definition()
-                .replaceStages(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
-                        ? stage.replaceHistory(watermark, false)
-                        : stage.replaceHistory(stage.historyStart(), stage.filling() && !filled));
+                .replaceStages(
+                        spec,
+                        stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                                ? stage.replaceHistory(watermark, false)
+                                : stage.replaceHistory(stage.historyStart(), stage.filling() && !filled));
         transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
     }
 }

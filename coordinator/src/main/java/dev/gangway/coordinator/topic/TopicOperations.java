@@ -151,8 +151,11 @@ public final class TopicOperations {
                 Objects.requireNonNullElse(
                         partitionRetentionBytes,
                         retentionBytes == null ? old.partitionRetentionBytes() : TopicInfo.UNLIMITED));
-        transaction.addChange(
-                new Change.PutTopic(new Topic(info, topic.jobId(), schema == null ? topic.schema() : schema)));
+        transaction.addChange(new Change.PutTopic(new Topic(
+                info,
+                topic.jobId(),
+                schema == null ? topic.schema() : schema,
+                schema != null || topic.schemaDeclared())));
     }
 
     private static void validateSchema(TopicInfo topic, TopicSchema schema) {

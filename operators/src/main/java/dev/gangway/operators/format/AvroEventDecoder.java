@@ -1,6 +1,9 @@
 package dev.gangway.operators.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +19,8 @@ final class AvroEventDecoder implements EventDecoder {
      * @param plainLong whether the type is a long, without a union
      * @param plainUuid whether the type is a fixed of 16 bytes, without a union
      * @param onlyKey the key that receives the value, if that is the field's only use
+     * @param defaultDatum what replaces the field if the value ends before it; null if it may not
+     * @param logicalType decides which spellings are one key; empty if each is its own
      */
     private record Step(
             String name,
@@ -25,23 +30,42 @@ final class AvroEventDecoder implements EventDecoder {
             List<Key> enumSymbols,
             boolean plainLong,
             boolean plainUuid,
-            @Nullable Key onlyKey) {}
+            @Nullable Key onlyKey,
+            byte @Nullable [] defaultDatum,
+            String logicalType) {}
 
     private final DecodedEvent event;
     private final Step[] steps;
     private final ByteReader input = new ByteReader();
-    private final TimeParser timeParser = new TimeParser();
+    private final TimeParser timeParser;
+    private final boolean legacyRules;
     private boolean idReadable;
 
-    AvroEventDecoder(JobSpec job) {
+    /** {@code schemaText} is the job's schema or a former one, which may lack a window's key. */
+    AvroEventDecoder(JobSpec job, String schemaText) {
         event = new DecodedEvent(job.windows().size());
+        legacyRules = job.source().decoding().legacyRules();
+        timeParser = new TimeParser(legacyRules);
         List<EventField> usages = EventField.bindFields(job, event);
-        steps = AvroSchemas.parseSchema(Objects.requireNonNull(job.source().schema())).getFields().stream()
-                .map(field -> compileStep(field, usages))
+        Schema schema = AvroSchemas.parseSchema(schemaText);
+        // A legacy job may omit only the fields that an update has appended.
+        int requiredFieldCount = legacyRules
+                ? AvroSchemas.parseSchema(job.source().decoding().formerSchemas().stream()
+                                .findFirst()
+                                .map(Decoding.FormerSchema::schema)
+                                .orElse(schemaText))
+                        .getFields()
+                        .size()
+                : AvroSchemas.countRequiredFields(schema);
+        steps = schema.getFields().stream()
+                .map(field -> compileStep(field, usages, field.pos() >= requiredFieldCount))
                 .toArray(Step[]::new);
+        usages.stream()
+                .filter(usage -> schema.getField(usage.name()) == null)
+                .forEach(usage -> usage.markKeysMissing(MissingKeyCause.ABSENT));
     }
 
-    private static Step compileStep(Schema.Field field, List<EventField> usages) {
+    private Step compileStep(Schema.Field field, List<EventField> usages, boolean optional) {
         Schema valueSchema = AvroSchemas.removeNullBranch(field.schema());
         EventField usage = usages.stream()
                 .filter(candidate -> candidate.name().equals(field.name()))
@@ -55,7 +79,9 @@ final class AvroEventDecoder implements EventDecoder {
                 AvroType.createSymbolKeys(valueSchema),
                 field.schema().getType() == Schema.Type.LONG,
                 field.schema().getType() == Schema.Type.FIXED && field.schema().getFixedSize() == KeyText.UUID_BYTES,
-                usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null);
+                usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
+                optional && (usage == null || !usage.isRequired()) ? AvroSchemas.encodeDefault(field) : null,
+                legacyRules ? "" : Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""));
     }
 
     @Override
@@ -67,6 +93,9 @@ final class AvroEventDecoder implements EventDecoder {
             try {
                 EventField usage = step.usage;
                 Key onlyKey = step.onlyKey;
+                if (step.defaultDatum != null && input.getRemaining() == 0) {
+                    input.wrapArray(step.defaultDatum, 0, step.defaultDatum.length);
+                }
                 if (step.plainLong) {
                     long zigzag = input.readVarint();
                     if (usage != null) {
@@ -79,7 +108,8 @@ final class AvroEventDecoder implements EventDecoder {
                     }
                 } else if (step.plainUuid && usage != null && onlyKey != null) {
                     int start = input.skipBytes(KeyText.UUID_BYTES);
-                    onlyKey.setUuid(Bytes.getLong(value, start), Bytes.getLong(value, start + Long.BYTES));
+                    byte[] array = input.getArray();
+                    onlyKey.setUuid(Bytes.getLong(array, start), Bytes.getLong(array, start + Long.BYTES));
                     idReadable |= usage.id();
                 } else if (usage == null) {
                     step.type.skipDatum(input, 0);
@@ -99,9 +129,10 @@ final class AvroEventDecoder implements EventDecoder {
             throw EventField.describeFailure(nullField, new MalformedDataException(MissingKeyCause.NULL.getDetail()));
         }
         if (input.getRemaining() > 0) {
-            throw new MalformedDataException(input.getRemaining() + " trailing bytes after field "
-                    + steps[steps.length - 1].name
-                    + "; expected one raw Avro datum without a container or a registry prefix");
+            throw new MalformedDataException(
+                    input.getRemaining() + " trailing bytes after field "
+                            + steps[steps.length - 1].name
+                            + "; expected one raw Avro datum without a container or a registry prefix, and no field that the job's schema lacks");
         }
         return event;
     }
@@ -135,12 +166,22 @@ final class AvroEventDecoder implements EventDecoder {
         }
     }
 
-    private void assignContent(Key key, AvroType branch, int start, int length) {
+    private void assignContent(Step step, Key key, AvroType branch, int start, int length) {
+        byte[] array = input.getArray();
         if (branch.getType() == Schema.Type.STRING) {
-            key.setString(input.getArray(), start, length);
-        } else {
-            key.setBytes(input.getArray(), start, length);
+            key.setString(array, start, length);
+            if (!key.isUuid() && step.logicalType.equals("uuid")) {
+                KeyText.parseAnyUuid(new String(array, start, length, ISO_8859_1), key);
+            }
+            return;
         }
+        if (branch.getType() == Schema.Type.BYTES && step.logicalType.equals("decimal")) {
+            // A two's complement number may repeat its sign in leading bytes.
+            for (; length > 1 && array[start] == array[start + 1] >> 7; length--) {
+                start++;
+            }
+        }
+        key.setBytes(array, start, length);
     }
 
     private void readContent(Step step, AvroType branch, EventField usage) {
@@ -149,10 +190,10 @@ final class AvroEventDecoder implements EventDecoder {
         if (length > Key.MAX_CONTENT_BYTES) {
             usage.markKeysMissing(MissingKeyCause.TOO_LONG);
         } else if (step.onlyKey != null) {
-            assignContent(step.onlyKey, branch, start, length);
+            assignContent(step, step.onlyKey, branch, start, length);
         } else {
             for (Key key : usage.keys()) {
-                assignContent(key, branch, start, length);
+                assignContent(step, key, branch, start, length);
             }
         }
         if (usage.eventTime()) {

@@ -9,8 +9,13 @@ public interface CountRowEncoder {
         return switch (job.source().format()) {
             case AVRO ->
                 new AvroCountRowEncoder(Objects.requireNonNull(job.source().schema()), window);
-            case JSON -> new JsonCountRowEncoder(window);
+            case JSON -> new JsonCountRowEncoder(window, job.source().decoding().legacyRules());
         };
+    }
+
+    /** Whether a JSON reader that keeps numbers as doubles distinguishes {@code value} from every other integer. */
+    static boolean isSafeInteger(long value) {
+        return value > -(1L << 53) && value < 1L << 53;
     }
 
     /** Whether each field of a row, the key included, is an Avro int or long. */

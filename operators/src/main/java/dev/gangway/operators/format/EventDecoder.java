@@ -1,13 +1,15 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.JobSpec;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a record's whole value and extracts the fields that a job uses. */
 public interface EventDecoder {
     static EventDecoder createDecoder(JobSpec job) {
         return switch (job.source().format()) {
-            case AVRO -> new AvroEventDecoder(job);
+            case AVRO ->
+                new AvroEventDecoder(job, Objects.requireNonNull(job.source().schema()));
             case JSON -> new JsonEventDecoder(job);
         };
     }

@@ -2,13 +2,15 @@ package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.JobSpec;
 
-/** An integer key is a JSON number, whether the input had {@code 42} or {@code "42"}. Any other key is a string. */
+/** An integer key is a JSON number, whether the input had {@code 42} or {@code "42"}. Any other key is a string, and so is an integer that a double would round. */
 final class JsonCountRowEncoder implements CountRowEncoder {
+    private final boolean legacyRules;
     private final byte[] keyPrefix;
     private final byte[] windowEndPrefix = JsonText.encodeFieldPrefix(',', "window_end");
     private final byte[][] countPrefixes;
 
-    JsonCountRowEncoder(JobSpec.Window window) {
+    JsonCountRowEncoder(JobSpec.Window window, boolean legacyRules) {
+        this.legacyRules = legacyRules;
         keyPrefix = JsonText.encodeFieldPrefix('{', window.keyField());
         countPrefixes = window.countFields().stream()
                 .map(name -> JsonText.encodeFieldPrefix(',', name))
@@ -23,7 +25,7 @@ final class JsonCountRowEncoder implements CountRowEncoder {
     @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
         row.writeBytes(keyPrefix);
-        if (key.isInteger()) {
+        if (key.isInteger() && (legacyRules || CountRowEncoder.isSafeInteger(key.getLong()))) {
             key.writeText(row);
         } else {
             JsonText.writeString(key, row);

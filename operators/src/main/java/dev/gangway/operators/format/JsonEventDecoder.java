@@ -38,10 +38,13 @@ final class JsonEventDecoder implements EventDecoder {
     private final DecodedEvent event;
     private final Member[] members;
     private final JsonScanner scanner = new JsonScanner();
-    private final TimeParser timeParser = new TimeParser();
+    private final TimeParser timeParser;
+    private final boolean legacyRules;
     private byte[] text = new byte[0];
 
     JsonEventDecoder(JobSpec job) {
+        legacyRules = job.source().decoding().legacyRules();
+        timeParser = new TimeParser(legacyRules);
         event = new DecodedEvent(job.windows().size());
         members = EventField.bindFields(job, event).stream().map(Member::new).toArray(Member[]::new);
     }
@@ -68,7 +71,8 @@ final class JsonEventDecoder implements EventDecoder {
     }
 
     private void scanObject() {
-        if (!scanner.consumeIfPresent('{')) {
+        if (!scanner.consumeIfPresent('{')
+                && (legacyRules || !scanner.consumeByteOrderMark() || !scanner.consumeIfPresent('{'))) {
             throw new MalformedDataException("value is not a JSON object");
         }
         if (!scanner.consumeIfPresent('}')) {

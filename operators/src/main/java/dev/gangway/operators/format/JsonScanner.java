@@ -26,6 +26,7 @@ final class JsonScanner {
 
     private static final int END = -1;
     private static final int MAX_DEPTH = 200;
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] TRUE = "true".getBytes(US_ASCII);
     private static final byte[] FALSE = "false".getBytes(US_ASCII);
     private static final byte[] NULL = "null".getBytes(US_ASCII);
@@ -64,6 +65,16 @@ final class JsonScanner {
             return false;
         }
         position++;
+        return true;
+    }
+
+    /** Consumes a UTF-8 byte order mark, if one comes next. */
+    boolean consumeByteOrderMark() {
+        int end = Math.min(limit, position + BYTE_ORDER_MARK.length);
+        if (!Arrays.equals(text, position, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)) {
+            return false;
+        }
+        position = end;
         return true;
     }
 

@@ -194,6 +194,10 @@ public final class Key {
         return getTag() < UUID_TAG;
     }
 
+    boolean isUuid() {
+        return getTag() == UUID_TAG;
+    }
+
     /** Requires {@link #isInteger()}. */
     public long getLong() {
         long zigzag = Bytes.getLong(bytes, 0) >>> Byte.SIZE;

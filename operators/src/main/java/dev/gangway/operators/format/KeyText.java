@@ -3,6 +3,9 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Allocation-free conversions between keys and their canonical ASCII forms. */
 final class KeyText {
@@ -10,6 +13,8 @@ final class KeyText {
     static final int UUID_TEXT_BYTES = 36;
 
     private static final int MAX_DECIMAL_DIGITS = 19;
+    private static final Pattern ANY_UUID =
+            Pattern.compile("(?i)(?:urn:uuid:|\\{)?([0-9a-f]{8}(?:-?[0-9a-f]{4}){4}[0-9a-f]{8})}?");
     private static final byte[] MINIMUM_LONG = Long.toString(Long.MIN_VALUE).getBytes(US_ASCII);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
     private static final int[] UUID_DIGIT_OFFSETS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
@@ -62,6 +67,14 @@ final class KeyText {
         }
         target.setUuid(first | second << Integer.SIZE, third | fourth << Integer.SIZE);
         return true;
+    }
+
+    /** Stores a UUID in any case, with or without hyphens, braces or its URN prefix. Ignores any other text. */
+    static void parseAnyUuid(String text, Key target) {
+        Matcher uuid = ANY_UUID.matcher(text);
+        if (uuid.matches()) {
+            target.setBytes(HexFormat.of().parseHex(uuid.group(1).replace("-", "")), 0, UUID_BYTES);
+        }
     }
 
     /** The 4 characters before and the 4 after the hyphen at {@code offset + 4}. */

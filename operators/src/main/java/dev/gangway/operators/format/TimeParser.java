@@ -2,29 +2,18 @@ package dev.gangway.operators.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.gangway.protocol.job.IsoTimes;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
  * Parses epoch milliseconds, or ISO 8601 with an offset. Fractions of a millisecond are rounded down. An ISO time with
  * the minute and the offset of a recent one is parsed without allocation.
  */
-public final class TimeParser {
+final class TimeParser {
     private static final int MAX_TEXT_BYTES = 64;
     private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?");
-    private static final DateTimeFormatter ISO_TIME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .appendPattern("[XXX][XX][X]")
-            .toFormatter(Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
 
     /** The length of {@code 2024-01-31T23:59:}. */
     private static final int MINUTE_BYTES = 17;
@@ -35,6 +24,11 @@ public final class TimeParser {
     private record CachedMinute(byte[] minuteText, byte[] offsetText, long epochMs) {}
 
     private final CachedMinute[] cache = new CachedMinute[CACHE_SIZE];
+    private final boolean legacyRules;
+
+    TimeParser(boolean legacyRules) {
+        this.legacyRules = legacyRules;
+    }
 
     long parseTime(byte[] text, int offset, int length) {
         long epochMs = KeyText.parseCanonicalDecimal(text, offset, length);
@@ -48,7 +42,8 @@ public final class TimeParser {
                 || text[secondsOffset - 4] != ':'
                 || text[secondsOffset] > '5'
                 || !isDigit(text[secondsOffset])
-                || !isDigit(text[secondsOffset + 1])) {
+                || !isDigit(text[secondsOffset + 1])
+                || text[secondsOffset + 2] == ',') {
             return parseWithLibrary(text, offset, length);
         }
         int millisOfMinute = (text[secondsOffset] - '0') * 10_000 + (text[secondsOffset + 1] - '0') * 1000;
@@ -76,16 +71,11 @@ public final class TimeParser {
         return epochMs;
     }
 
-    /** Throws {@link DateTimeException} unless {@code text} is ISO 8601 with an offset. A space may replace the T. */
-    public static Instant parseIsoTime(String text) {
-        return OffsetDateTime.parse(text.replace(' ', 'T'), ISO_TIME).toInstant();
-    }
-
     private static boolean isDigit(byte character) {
         return character >= '0' && character <= '9';
     }
 
-    private static long parseWithLibrary(byte[] bytes, int offset, int length) {
+    private long parseWithLibrary(byte[] bytes, int offset, int length) {
         if (length > MAX_TEXT_BYTES) {
             throw createFailure();
         }
@@ -95,7 +85,7 @@ public final class TimeParser {
             return (long) Math.floor(Double.parseDouble(text));
         }
         try {
-            return parseIsoTime(text).toEpochMilli();
+            return (legacyRules ? IsoTimes.parseStrictTime(text) : IsoTimes.parseTime(text)).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw createFailure();
         }

@@ -4,6 +4,7 @@ import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.EventDecoder;
+import dev.gangway.operators.format.EventDecoders;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.format.ExceptionRows.Reason;
 import dev.gangway.operators.format.Key;
@@ -21,7 +22,7 @@ final class RecordClassifier {
     /** A larger value, which only a compressed batch can hold, would not fit an output batch. */
     static final int MAX_VALUE_BYTES = 1 << 20;
 
-    private final EventDecoder decoder;
+    private final EventDecoders decoders;
     private final RecordFilter filter;
     private final EventSink sink;
     private final TimeDetails timeDetails;
@@ -36,7 +37,7 @@ final class RecordClassifier {
         this.filter = filter;
         this.sink = sink;
         exceptionRows = new ExceptionRows(job.source().describeEventTime());
-        decoder = EventDecoder.createDecoder(job);
+        decoders = new EventDecoders(job);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();
@@ -52,6 +53,8 @@ final class RecordClassifier {
             reportMalformed(state, offset, describeInvalidLength(length));
             return;
         }
+        long watermark = state.findWatermark(offset);
+        EventDecoder decoder = decoders.selectDecoder(watermark);
         DecodedEvent event;
         try {
             event = decoder.decodeValue(record.getArray(), record.getValueOffset(), length);
@@ -59,7 +62,6 @@ final class RecordClassifier {
             reportException(state, offset, Reason.MALFORMED, decoder.getReadableId(), e.getDetail());
             return;
         }
-        long watermark = state.findWatermark(offset);
         if (watermark < state.legacyClassesUntil) {
             if (event.hasMissingKey()) {
                 // Its malformed row is committed.

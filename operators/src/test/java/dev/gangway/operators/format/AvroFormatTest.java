@@ -1,16 +1,20 @@
 package dev.gangway.operators.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.Encoder;
@@ -19,6 +23,7 @@ import org.apache.avro.util.RandomData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AvroFormatTest {
     private static final String ALL_TYPES = """
@@ -146,5 +151,64 @@ class AvroFormatTest {
                 .isTrue();
         assertThatThrownBy(() -> decodeHex(decoder, "00 54 00")).hasMessage("field time: value is null");
         assertThat(decoder.getReadableId().getLong()).isEqualTo(42);
+    }
+
+    private static EventDecoder createLegacyDecoder(String schema) {
+        JobSpec job = SourceJobs.createAvroJob(schema);
+        return EventDecoder.createDecoder(
+                job.replaceSource(job.source().replaceSchema(schema, new Decoding(true, List.of()))));
+    }
+
+    private static String decodeCard(EventDecoder decoder, byte[] card) {
+        return decodeHex(
+                        decoder,
+                        "%02x".formatted(2 * card.length) + HexFormat.of().formatHex(card) + "0202")
+                .getWindowKey(0)
+                .formatText();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "6F1C2A9E-3B7D-4E15-9A42-0C8D5E7F1B01",
+                "6f1c2a9e3b7d4e159a420c8d5e7f1b01",
+                "{6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01}"
+            })
+    void uuidHasOneKeyExceptInAJobOfAnEarlierRelease(String spelling) {
+        String schema = createSchema("'null'", "{'type': 'string', 'logicalType': 'uuid'}", "'long'");
+        byte[] card = spelling.getBytes(UTF_8);
+        assertThat(decodeCard(createDecoder(schema), card)).isEqualTo("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01");
+        assertThat(decodeCard(createLegacyDecoder(schema), card)).isEqualTo(spelling);
+        assertThat(decodeCard(createDecoder(createSchema("'null'", "'string'", "'long'")), card))
+                .isEqualTo(spelling);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"000001, 01", "0080, 0080", "ffff80, 80", "ff7f, ff7f", "0000, 00"})
+    void decimalKeyHasNoRedundantSignBytes(String inputHex, String expectedHex) {
+        String schema = createSchema("'null'", "{'type': 'bytes', 'logicalType': 'decimal', 'precision': 9}", "'long'");
+        assertThat(decodeCard(createDecoder(schema), HexFormat.of().parseHex(inputHex)))
+                .isEqualTo(expectedHex);
+    }
+
+    @Test
+    void datumMayEndBeforeOptionalFields() {
+        String schema = SchemaBuilder.record("Event")
+                .fields()
+                .requiredLong("id")
+                .requiredLong("time")
+                .optionalString("note")
+                .name("card")
+                .type()
+                .longType()
+                .longDefault(9)
+                .endRecord()
+                .toString();
+        EventDecoder decoder = createDecoder(schema);
+        assertThat(decodeHex(decoder, "02 02 00 54").getWindowKey(0).getLong()).isEqualTo(42);
+        assertThat(decodeHex(decoder, "02 02").getWindowKey(0).getLong()).isEqualTo(9);
+        assertThatThrownBy(() -> decodeHex(decoder, "02 02 02")).hasMessage("field note: truncated data");
+        assertThatThrownBy(() -> decodeHex(createLegacyDecoder(schema), "02 02"))
+                .hasMessage("field note: truncated data");
     }
 }

@@ -8,11 +8,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,11 @@ class JsonFormatTest {
                     "1970-01-01T00:00:01.5Z"          | 1500
                     "1970-01-01 01:00:01.123999+0100" | 1123
                     "1969-12-31t23:00-01"             | 0
+                    "1970-01-01 00:00:01 UTC"         | 1000
+                    "1970-01-01 01:00:01,5 +0100 CET" | 1500
+                    "1970-01-01T01:00:01GMT+01:00"    | 1000
+                    "1970-01-01T01:00+01:00[Europe/Paris]" | 0
+                    "19700101T000001Z"                | 1000
                     """)
     void parsesTime(String time, long expectedMs) {
         assertThat(decodeEvent("1", time).getEventTimeMs()).isEqualTo(expectedMs);
@@ -109,6 +116,7 @@ class JsonFormatTest {
                 "2024-02-30T23:59:00Z",
                 "2024-01-31T23:59:00Zx",
                 "2024-01-31T23:59:00.1234567890Z",
+                "2024-01-31 23:59:00 EST",
                 "2024-01-31"
             })
     void refusesOtherTimesWhateverIsCached(String time) {
@@ -140,5 +148,24 @@ class JsonFormatTest {
         CountRowEncoder.createEncoder(job, job.windows().get(0)).writeRow(key, 1000, new long[] {2}, 0, row);
         assertThat(new String(row.toByteArray(), UTF_8))
                 .isEqualTo("{\"card\":" + card + ",\"window_end\":1000,\"count_10s\":2}");
+    }
+
+    @Test
+    void onlyAJobOfAnEarlierReleaseKeepsItsRules() {
+        JobSpec legacyJob = job.replaceSource(job.source().replaceSchema(null, new Decoding(true, List.of())));
+        for (String text : List.of("\uFEFF{\"id\":1,\"time\":0}", "{\"id\":1,\"time\":\"1970-01-01 00:00:00 UTC\"}")) {
+            byte[] value = text.getBytes(UTF_8);
+            assertThat(decoder.decodeValue(value, 0, value.length).getEventTimeMs())
+                    .isZero();
+            assertThatThrownBy(() -> EventDecoder.createDecoder(legacyJob).decodeValue(value, 0, value.length))
+                    .isInstanceOf(MalformedDataException.class);
+        }
+        ByteWriter rows = new ByteWriter(0);
+        for (JobSpec spec : List.of(job, legacyJob)) {
+            CountRowEncoder.createEncoder(spec, spec.windows().get(0))
+                    .writeRow(new Key().setLong(1L << 53), 1, new long[] {2}, 0, rows);
+        }
+        assertThat(new String(rows.toByteArray(), UTF_8))
+                .containsSubsequence(":\"9007199254740992\",", ":9007199254740992,");
     }
 }

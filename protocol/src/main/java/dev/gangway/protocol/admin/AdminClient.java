@@ -65,6 +65,10 @@ public final class AdminClient {
         return callLeader(AdminEndpoint.UPDATE_JOB, request, JobStatus.class);
     }
 
+    public UpdatePlan planUpdate(AdminRequest.UpdateJob request) {
+        return callLeader(AdminEndpoint.PLAN_UPDATE, request, UpdatePlan.class);
+    }
+
     public JobStatus cancelJob(AdminRequest.ChangeJob request) {
         return callLeader(AdminEndpoint.CANCEL_JOB, request, JobStatus.class);
     }

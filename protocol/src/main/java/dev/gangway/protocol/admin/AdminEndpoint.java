@@ -11,6 +11,7 @@ public enum AdminEndpoint {
     GET_TOPIC_SCHEMA("schemas/"),
     SUBMIT_JOB("commands/submit-job"),
     UPDATE_JOB("commands/update-job"),
+    PLAN_UPDATE("commands/plan-update"),
     CANCEL_JOB("commands/cancel-job"),
     SUSPEND_JOB("commands/suspend-job"),
     RESUME_JOB("commands/resume-job"),

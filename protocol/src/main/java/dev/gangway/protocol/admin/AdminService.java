@@ -27,6 +27,9 @@ public interface AdminService {
     /** Changes the parallelism, or adds or removes window stages. A refused update leaves the job as it was. */
     CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request);
 
+    /** Fails as {@link #updateJob} would, but changes nothing and does not use up the request id. */
+    CompletableFuture<UpdatePlan> planUpdate(AdminRequest.UpdateJob request);
+
     /** Frees the slots and the state. Committed output stays. */
     CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request);
 

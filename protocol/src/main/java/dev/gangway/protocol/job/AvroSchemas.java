@@ -1,8 +1,18 @@
 package dev.gangway.protocol.job;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaNormalization;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for Avro input schemas that job validation and the formats share. */
 public final class AvroSchemas {
@@ -12,7 +22,7 @@ public final class AvroSchemas {
 
     /** Throws {@link org.apache.avro.AvroRuntimeException} if {@code text} is not a valid schema. */
     public static Schema parseSchema(String text) {
-        // Raw datums are decoded with their writer's schema, so defaults are never used.
+        // A field with an invalid default is required; see encodeDefault.
         return new Schema.Parser().setValidateDefaults(false).parse(text);
     }
 
@@ -48,5 +58,79 @@ public final class AvroSchemas {
             case "long timestamp-nanos" -> OptionalLong.of(1_000_000);
             default -> OptionalLong.empty();
         };
+    }
+
+    /** The datum of a field that the writer did not have: its default, or else null. Null if the field is required. */
+    public static byte @Nullable [] encodeDefault(Schema.Field field) {
+        if (!field.hasDefaultValue() && !field.schema().isNullable()) {
+            return null;
+        }
+        try {
+            Object value = field.hasDefaultValue() && !JsonProperties.NULL_VALUE.equals(field.defaultVal())
+                    ? GenericData.get().getDefaultValue(field)
+                    : null;
+            ByteArrayOutputStream datum = new ByteArrayOutputStream();
+            new GenericDatumWriter<>(field.schema())
+                    .write(value, EncoderFactory.get().directBinaryEncoder(datum, null));
+            return datum.toByteArray();
+        } catch (IOException | RuntimeException e) {
+            // The default does not have the field's type.
+            return null;
+        }
+    }
+
+    /** A datum may end after this many fields, or after any later one: the rest are optional. */
+    public static int countRequiredFields(Schema record) {
+        int fieldCount = record.getFields().size();
+        while (fieldCount > 1 && encodeDefault(record.getFields().get(fieldCount - 1)) != null) {
+            fieldCount--;
+        }
+        return fieldCount;
+    }
+
+    /** Whether {@code longer} has the fields of {@code shorter}, and after them only optional ones. */
+    public static boolean isExtension(Schema shorter, Schema longer) {
+        if (shorter.getType() != Schema.Type.RECORD || longer.getType() != Schema.Type.RECORD) {
+            return false;
+        }
+        int fieldCount = shorter.getFields().size();
+        return countRequiredFields(longer) <= fieldCount
+                && fieldCount <= longer.getFields().size()
+                && shorter.getFields().stream().allMatch(field -> {
+                    Schema.Field other = longer.getFields().get(field.pos());
+                    return field.name().equals(other.name()) && hasSameEncoding(field.schema(), other.schema());
+                });
+    }
+
+    /** Ignores the names of types, documentation and properties, except those that give a value its unit. */
+    public static boolean hasSameEncoding(Schema first, Schema second) {
+        Schema firstValue = removeNullBranch(first);
+        Schema secondValue = removeNullBranch(second);
+        return describeEncoding(first).equals(describeEncoding(second))
+                && findTimeUnitsPerMs(firstValue).orElse(1)
+                        == findTimeUnitsPerMs(secondValue).orElse(1)
+                && Objects.equals(firstValue.getObjectProp("scale"), secondValue.getObjectProp("scale"));
+    }
+
+    private static String describeEncoding(Schema schema) {
+        return SchemaNormalization.toParsingForm(schema)
+                .replaceAll("\"name\":\"[^\"]*\",(?=\"type\":\"(record|enum|fixed)\")", "");
+    }
+
+    /** {@code record} with the fields that {@code longer} has beyond its last one. */
+    public static Schema appendFields(Schema record, Schema longer) {
+        return replaceFields(
+                record,
+                Stream.concat(
+                                record.getFields().stream(),
+                                longer.getFields().stream()
+                                        .skip(record.getFields().size()))
+                        .map(field -> new Schema.Field(field, field.schema()))
+                        .toList());
+    }
+
+    /** {@code fields} must not belong to another record. */
+    public static Schema replaceFields(Schema record, List<Schema.Field> fields) {
+        return Schema.createRecord(record.getName(), record.getDoc(), record.getNamespace(), false, fields);
     }
 }

@@ -14,7 +14,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -165,7 +164,8 @@ public final class JobFileParser {
                 source.readEnum("mode", JobSpec.Mode.LIVE),
                 source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST),
                 source.readDurationMs("retry_timeout", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS),
-                source.readDurationMs("reconnect_timeout", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS));
+                source.readDurationMs("reconnect_timeout", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS),
+                Decoding.CURRENT);
     }
 
     private static String readSchema(YamlField field, Path jobFile) {
@@ -188,7 +188,7 @@ public final class JobFileParser {
             return Long.parseLong(text);
         }
         try {
-            return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli();
+            return IsoTimes.parseTime(text).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw field.createTypeFailure(
                     "earliest, latest, epoch milliseconds or ISO 8601 with an offset, such as 2024-01-31T23:59:00Z");

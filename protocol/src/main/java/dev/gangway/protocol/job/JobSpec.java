@@ -93,6 +93,19 @@ public record JobSpec(
                 exceptionsTopic);
     }
 
+    public JobSpec replaceSource(Source newSource) {
+        return new JobSpec(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                newSource,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                outputRetentions);
+    }
+
     public enum Format {
         AVRO,
         JSON
@@ -127,13 +140,19 @@ public record JobSpec(
             Mode mode,
             long startFromMs,
             long retryTimeoutMs,
-            long reconnectTimeoutMs) {
+            long reconnectTimeoutMs,
+            Decoding decoding) {
         public static final long DEFAULT_MAX_OUT_OF_ORDERNESS_MS = 500;
         public static final long DEFAULT_RETRY_TIMEOUT_MS = 2_500;
         public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
         public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;
         public static final long EARLIEST = Long.MIN_VALUE;
         public static final long LATEST = Long.MAX_VALUE;
+
+        public Source {
+            // A request may omit the field.
+            decoding = Objects.requireNonNullElse(decoding, Decoding.CURRENT);
+        }
 
         /** A source with the default {@code retry_timeout} and {@code reconnect_timeout}. */
         public Source(
@@ -159,7 +178,25 @@ public record JobSpec(
                     mode,
                     startFromMs,
                     DEFAULT_RETRY_TIMEOUT_MS,
-                    DEFAULT_RECONNECT_TIMEOUT_MS);
+                    DEFAULT_RECONNECT_TIMEOUT_MS,
+                    Decoding.CURRENT);
+        }
+
+        public Source replaceSchema(@Nullable String newSchema, Decoding newDecoding) {
+            return new Source(
+                    topic,
+                    format,
+                    newSchema,
+                    eventTimeField,
+                    maxOutOfOrdernessMs,
+                    maxClockSkewMs,
+                    producerTimeoutMs,
+                    failoverTimeoutMs,
+                    mode,
+                    startFromMs,
+                    retryTimeoutMs,
+                    reconnectTimeoutMs,
+                    newDecoding);
         }
 
         /** The name of the event time in messages. */

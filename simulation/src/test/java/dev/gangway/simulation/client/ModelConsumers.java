@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A {@link PartitionConsumer} for every partition of every input and output topic, from its creation on. */
 public final class ModelConsumers {
@@ -15,10 +16,16 @@ public final class ModelConsumers {
 
     private final SimulatedCluster cluster;
     private final History history;
+    private final Predicate<String> topicFilter;
     private final Set<Integer> topicIds = new HashSet<>();
     private final List<PartitionConsumer> consumers = new ArrayList<>();
 
     public ModelConsumers(SimulatedCluster cluster, History history) {
+        this(cluster, history, name -> true);
+    }
+
+    public ModelConsumers(SimulatedCluster cluster, History history, Predicate<String> topicFilter) {
+        this.topicFilter = topicFilter;
         this.cluster = cluster;
         this.history = history;
         discoverTopics();
@@ -36,7 +43,7 @@ public final class ModelConsumers {
     private void discoverTopics() {
         cluster.getSimulator().scheduleAction(DISCOVERY_INTERVAL, this::discoverTopics);
         for (TopicInfo topic : cluster.refreshTopology().topics()) {
-            if (topic.kind() != TopicKind.CHANGELOG && topicIds.add(topic.id())) {
+            if (topic.kind() != TopicKind.CHANGELOG && topicFilter.test(topic.name()) && topicIds.add(topic.id())) {
                 for (int partition = 0; partition < topic.partitionCount(); partition++) {
                     consumers.add(new PartitionConsumer(cluster, history, topic, partition));
                 }

@@ -2,19 +2,32 @@ package dev.gangway.verifier.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.avro.JsonProperties;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Reads raw Avro binary datums with Avro's own decoder. */
 final class AvroDecoder extends RecordDecoder {
-    private record Field(Schema schema, int keyIndex, int numberIndex) {}
+    private static final Pattern UUID_TEXT = Pattern.compile(
+            "(?:urn:uuid:|\\{)?(\\p{XDigit}{8})" + "-?(\\p{XDigit}{4})".repeat(3) + "-?(\\p{XDigit}{12})}?");
+
+    private record Field(Schema schema, int keyIndex, int numberIndex, byte @Nullable [] defaultDatum) {}
 
     private final Field[] fields;
     private final byte[] buffer = new byte[MAX_KEY_BYTES];
@@ -22,9 +35,30 @@ final class AvroDecoder extends RecordDecoder {
     AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames) {
         super(keyNames, numberNames);
         fields = schema.getFields().stream()
-                .map(field ->
-                        new Field(field.schema(), keyFields.indexOf(field.name()), numberFields.indexOf(field.name())))
+                .map(field -> new Field(
+                        field.schema(),
+                        keyFields.indexOf(field.name()),
+                        numberFields.indexOf(field.name()),
+                        encodeDefault(field)))
                 .toArray(Field[]::new);
+    }
+
+    /** The datum that replaces a field after the end of a value, or null if the field is required. */
+    private static byte @Nullable [] encodeDefault(Schema.Field field) {
+        if (field.pos() == 0 || !(field.hasDefaultValue() || field.schema().isNullable())) {
+            return null;
+        }
+        boolean isNull = !field.hasDefaultValue() || field.defaultVal() instanceof JsonProperties.Null;
+        ByteArrayOutputStream datum = new ByteArrayOutputStream();
+        try {
+            new GenericDatumWriter<>(field.schema())
+                    .write(
+                            isNull ? null : GenericData.get().getDefaultValue(field),
+                            EncoderFactory.get().directBinaryEncoder(datum, null));
+        } catch (IOException | RuntimeException e) {
+            return null;
+        }
+        return datum.toByteArray();
     }
 
     @Override
@@ -32,6 +66,9 @@ final class AvroDecoder extends RecordDecoder {
         // A reused decoder is in the old generation, where each of its reference updates costs a write barrier.
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
         for (Field field : fields) {
+            if (field.defaultDatum() != null && field.numberIndex() < 0 && decoder.isEnd()) {
+                decoder = DecoderFactory.get().binaryDecoder(field.defaultDatum(), null);
+            }
             if (field.keyIndex() < 0 && field.numberIndex() < 0) {
                 GenericDatumReader.skip(field.schema(), decoder);
             } else {
@@ -46,9 +83,9 @@ final class AvroDecoder extends RecordDecoder {
             case UNION -> readField(decoder, field, schema.getTypes().get(decoder.readIndex()));
             case INT -> setInteger(field, schema, decoder.readInt());
             case LONG -> setInteger(field, schema, decoder.readLong());
-            case STRING -> readBytes(decoder, field, decoder.readLong(), true);
-            case BYTES -> readBytes(decoder, field, decoder.readLong(), false);
-            case FIXED -> readBytes(decoder, field, schema.getFixedSize(), false);
+            case STRING -> readBytes(decoder, field, schema, decoder.readLong());
+            case BYTES -> readBytes(decoder, field, schema, decoder.readLong());
+            case FIXED -> readBytes(decoder, field, schema, schema.getFixedSize());
             case ENUM -> readSymbol(decoder, field, schema);
             default -> GenericDatumReader.skip(schema, decoder);
         }
@@ -77,7 +114,8 @@ final class AvroDecoder extends RecordDecoder {
         }
     }
 
-    private void readBytes(BinaryDecoder decoder, Field field, long encodedLength, boolean isText) throws IOException {
+    private void readBytes(BinaryDecoder decoder, Field field, Schema schema, long encodedLength) throws IOException {
+        boolean isText = schema.getType() == Schema.Type.STRING;
         if (encodedLength < 0) {
             throw new IOException("length=" + encodedLength + " is negative");
         }
@@ -87,6 +125,9 @@ final class AvroDecoder extends RecordDecoder {
         }
         int length = (int) encodedLength;
         decoder.readFixed(buffer, 0, length);
+        if (schema.getType() != Schema.Type.FIXED && schema.getLogicalType() != null) {
+            length = normalizeKey(schema.getLogicalType(), length);
+        }
         if (field.keyIndex() >= 0 && isText) {
             validateUtf8(buffer, length);
             keys[field.keyIndex()].setText(buffer, length);
@@ -96,5 +137,20 @@ final class AvroDecoder extends RecordDecoder {
         if (field.numberIndex() >= 0 && isText) {
             setNumberFromText(field.numberIndex(), new String(buffer, 0, length, UTF_8));
         }
+    }
+
+    /** Replaces a UUID or a decimal in {@link #buffer} by its canonical spelling, and returns the new length. */
+    private int normalizeKey(LogicalType type, int length) {
+        byte[] canonical = Arrays.copyOf(buffer, length);
+        if (type instanceof LogicalTypes.Decimal && length > 0) {
+            canonical = new BigInteger(canonical).toByteArray();
+        } else if (type.getName().equals("uuid")) {
+            Matcher uuid = UUID_TEXT.matcher(new String(canonical, UTF_8).toLowerCase(Locale.ROOT));
+            if (uuid.matches()) {
+                canonical = uuid.replaceFirst("$1-$2-$3-$4-$5").getBytes(UTF_8);
+            }
+        }
+        System.arraycopy(canonical, 0, buffer, 0, canonical.length);
+        return canonical.length;
     }
 }

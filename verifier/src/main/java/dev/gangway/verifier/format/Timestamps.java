@@ -1,15 +1,29 @@
 package dev.gangway.verifier.format;
 
-import java.time.OffsetDateTime;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Times written as text. */
 public final class Timestamps {
+    private static final Pattern TIME =
+            Pattern.compile("(\\d{4})-?(\\d\\d)-?(\\d\\d)[T ](\\d\\d):?(\\d\\d)(?::?(\\d\\d(?:[.,]\\d+)?))?"
+                    + " ?(?:Z|UTC|GMT|(?:UTC|GMT)?([+-]\\d\\d(?::?\\d\\d)?)(?: [A-Z]{3,5})?)(?:\\[[^]]+])?");
+
     private Timestamps() {}
 
     /** Parses epoch milliseconds or ISO 8601 with an offset. Throws a runtime exception for any other text. */
     public static long parseMs(String text) {
-        return text.indexOf(':') < 0
-                ? Long.parseLong(text)
-                : OffsetDateTime.parse(text).toInstant().toEpochMilli();
+        Matcher time = TIME.matcher(text.toUpperCase(Locale.ROOT));
+        if (!time.matches()) {
+            return Long.parseLong(text);
+        }
+        String seconds = time.group(6) == null ? "00" : time.group(6).replace(',', '.');
+        ZoneOffset offset = time.group(7) == null ? ZoneOffset.UTC : ZoneOffset.of(time.group(7));
+        return LocalDateTime.parse(time.replaceFirst("$1-$2-$3T$4:$5:" + seconds))
+                .toInstant(offset)
+                .toEpochMilli();
     }
 }

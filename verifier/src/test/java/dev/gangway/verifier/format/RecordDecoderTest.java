@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import java.util.List;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,8 @@ class RecordDecoderTest {
             {"x":{"id":[1]},"id":"42","time":"1000"}                  | true
             {"id":42,"time":"1970-01-01T01:00:01+01:00"}              | true
             {"id":42,"time":"1970-01-01T00:00:01"}                    | false
+            {"id":42,"time":"1970-01-01 00:00:01 UTC"}                | true
+            {"id":42,"time":"1970-01-01 01:00:01,0 +0100 CET"}        | true
             {"id":null,"time":1000}                                   | false
             {"id":42,"time":1000}{"id":42,"time":1000}                | false
             {"id":42,"time":1000                                      | false
@@ -99,5 +102,22 @@ class RecordDecoderTest {
         KeyHash hash = new KeyHash();
         hash.setFromKeyText(text.getBytes(UTF_8), isBinaryKey);
         return hash;
+    }
+
+    @Test
+    void normalizesAUuidAndAcceptsAbsentOptionalFields() {
+        Schema schema = SchemaBuilder.record("Event")
+                .fields()
+                .name("id")
+                .type(LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING)))
+                .noDefault()
+                .optionalLong("terminal")
+                .endRecord();
+        RecordDecoder avro = Decoders.createEventDecoder(schema, List.of("id"), null);
+        // H is the encoding of the length 36.
+        assertThat(avro.decodeValue("H6F1C2A9E-3B7D-4E15-9A42-0C8D5E7F1B01".getBytes(UTF_8)))
+                .isTrue();
+        assertThat(avro.getKey("id").isSameKey(hashText("6f1c2a9e-3b7d-4e15-9a42-0c8d5e7f1b01", false)))
+                .isTrue();
     }
 }

@@ -1,0 +1,211 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static dev.gangway.simulation.CountingFixture.createJob;
+import static dev.gangway.simulation.CountingFixture.createWindow;
+import static dev.gangway.simulation.CountingFixture.findFirstRowTime;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.JobSpec.Mode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job or a stage that starts late emits the rows of one that ran all along, or says which ones it cannot. */
+class CompleteRowsTest {
+    private static final JobSpec.Window CARDS = createWindow("card", "cards");
+    private static final JobSpec.Window MERCHANTS = createWindow("merchant", "merchants");
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+
+    private static JobSpec createLiveJob(JobSpec.Window... windows) {
+        return createJob("job", null, Mode.LIVE, EARLIEST, windows);
+    }
+
+    private void startJob(JobSpec.Window... windows) {
+        fixture.submitJob(createLiveJob(windows));
+        fixture.startTraffic();
+        base.runForSeconds(6);
+    }
+
+    @Test
+    void latestCountsRetainedEventsAndDropsTheirCopies() {
+        CountingFixture.Event last = fixture.sendEvent(7, fixture.getTimeMs());
+        for (int index = 0; index < 3; index++) {
+            base.simulator.runFor(Duration.ofMillis(10));
+            last = fixture.sendEvent(7, fixture.getTimeMs());
+        }
+        base.runForSeconds(1);
+        fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        fixture.sendCopy(last);
+        long timeMs = fixture.sendEvent(7, fixture.getTimeMs()).timeMs();
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("cards"))
+                .containsExactly("{\"card\":7,\"window_end\":" + (timeMs + 1) + ",\"count_4s\":5}");
+        assertThat(fixture.readRows("job-unique")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void startTimeGivesTheRowsOfTheLiveJob(Mode mode) {
+        startJob(CARDS);
+        base.runForSeconds(4);
+        long startMs = fixture.getTimeMs() + 3;
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+        JobStatus status = fixture.submitJob(createJob("again", null, mode, startMs, createWindow("card", "again")));
+        fixture.stopSending("again");
+
+        assertThat(status.coverage()).isEmpty();
+        fixture.assertRows("cards", "card", EARLIEST);
+        fixture.assertRows("again", "card", startMs);
+        assertThat(fixture.readRows("job-unique")).containsAll(fixture.readRows("again-unique"));
+        assertThat(fixture.readRows("again-unique")).hasSameSizeAs(fixture.readRows("again"));
+    }
+
+    /** The events are a day older than their append times. */
+    @Test
+    void backfillFromATimeCountsEarlierEventsInAnyOrder() {
+        long startMs = fixture.getTimeMs() - 86_400_000;
+        for (int index = 0; index < 200; index++) {
+            fixture.sendEvent(index % 3, startMs + (index * 73 % 200 - 100) * 50L);
+        }
+        base.runForSeconds(1);
+        fixture.submitJob(createJob("job", null, Mode.BACKFILL, startMs, CARDS));
+        fixture.waitForJob("job", job -> job.state() == JobState.FINISHED);
+        fixture.assertRows("cards", "card", startMs);
+    }
+
+    /** A worker is killed this long after the update was sent; never, if the delay is negative. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 30, 100, 250, 600})
+    void addedStageHasCompleteRowsAtOnce(int killDelayMs) {
+        startJob(CARDS);
+        JobSpec update = createLiveJob(CARDS, MERCHANTS);
+        assertThat(fixture.planUpdate(update))
+                .singleElement()
+                .asString()
+                .contains("add the window stage merchants", "retained input");
+        long updateMs = fixture.getTimeMs();
+        if (killDelayMs >= 0) {
+            base.simulator.scheduleAction(
+                    Duration.ofMillis(killDelayMs + 5),
+                    () -> base.cluster.getWorkers().get(0).killProcess());
+        }
+        fixture.updateJob(update);
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        long firstRowMs = findFirstRowTime(fixture.readRows("merchants"));
+        assertThat(firstRowMs).isLessThanOrEqualTo(updateMs);
+        fixture.assertRows("merchants", "merchant", firstRowMs);
+        fixture.assertRows("cards", "card", EARLIEST);
+        assertThat(base.getJob("job").coverage()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 8})
+    void rollbackOfAMistypedOutputLeavesNoGapAndNoRepeat(int mistakeSeconds) {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createLiveJob(createWindow("card", "crads"), MERCHANTS));
+        base.runForSeconds(mistakeSeconds);
+        assertThat(String.join("\n", fixture.planUpdate(createLiveJob(CARDS, MERCHANTS))))
+                .contains("remove the window stage crads", "continues in its old topic");
+        fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        base.runForSeconds(2);
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        assertThat(fixture.recountRows("card", EARLIEST)).containsAll(fixture.readRows("crads"));
+    }
+
+    @Test
+    void rollbackOfASuspendedJobLeavesNoGapAndNoRepeat() {
+        startJob(CARDS);
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.updateJob(createLiveJob(createWindow("card", "crads")));
+        base.runForSeconds(2);
+        fixture.updateJob(createLiveJob(CARDS));
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.stopSending("job");
+        fixture.assertRows("cards", "card", EARLIEST);
+    }
+
+    @Test
+    void dryRunChangesNothingAndRefusesLikeTheUpdate() {
+        startJob(CARDS);
+        List<String> topics = base.listTopicNames();
+        assertThat(fixture.planUpdate(createLiveJob(CARDS))).isEmpty();
+        assertThat(fixture.planUpdate(createLiveJob(MERCHANTS))).hasSize(2);
+        JobSpec invalid = createLiveJob(createWindow("merchant", "cards"));
+        assertThat(base.readRefusal(
+                        (service, requestId) -> service.planUpdate(new AdminRequest.UpdateJob(requestId, invalid))))
+                .contains("windows[0].key")
+                .isEqualTo(base.readRefusal(
+                        (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, invalid))));
+        base.runForSeconds(1);
+        assertThat(base.listTopicNames()).isEqualTo(topics);
+        assertThat(base.getJob("job").attempt()).isEqualTo(1);
+    }
+
+    private void deleteOldInput() {
+        base.callAdmin((service, requestId) ->
+                service.alterTopic(new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, 2_000L, null, null)));
+        base.runForSeconds(15);
+    }
+
+    @Test
+    void jobSaysUntilWhenDeletedInputLeavesItsRowsIncomplete() {
+        fixture.startTraffic();
+        deleteOldInput();
+        JobStatus status = fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        assertThat(status.coverage())
+                .singleElement()
+                .satisfies(limit -> assertThat(limit.detail()).contains("may be incomplete"));
+        base.runForSeconds(10);
+        fixture.stopSending("job");
+        assertThat(fixture.readRows("cards"))
+                .containsAll(
+                        fixture.recountRows("card", status.coverage().get(0).untilMs() + 1));
+        assertThat(status.coverage().get(0).untilMs()).isLessThan(fixture.getTimeMs() - 1_000);
+    }
+
+    @Test
+    void addedStageWithoutRetainedInputSaysWhenItsFirstRowComes() {
+        startJob(CARDS);
+        deleteOldInput();
+        JobStatus status = fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        assertThat(status.coverage())
+                .singleElement()
+                .satisfies(limit -> assertThat(limit.detail()).contains("merchants gets its first row"));
+        base.runForSeconds(6);
+        fixture.stopSending("job");
+        fixture.assertRows("merchants", "merchant", status.coverage().get(0).untilMs() - 1);
+    }
+
+    @Test
+    void rollbackWithoutRetainedInputReportsItsGap() {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createLiveJob(MERCHANTS));
+        deleteOldInput();
+        JobStatus status = fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        base.runForSeconds(6);
+        fixture.stopSending("job");
+        List<String> rows = fixture.readRows("cards");
+        assertThat(rows)
+                .doesNotHaveDuplicates()
+                .containsAll(
+                        fixture.recountRows("card", status.coverage().get(0).untilMs() - 1));
+        assertThat(fixture.recountRows("card", EARLIEST)).containsAll(rows);
+    }
+}

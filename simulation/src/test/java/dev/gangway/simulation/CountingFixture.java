@@ -1,0 +1,183 @@
+package dev.gangway.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.service.PartitionService.ProducedBatch;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelConsumers;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs that count the events of {@link RecoveryFixture#TOPIC}, a producer of those events, and their plain recount. */
+final class CountingFixture {
+    static final long WINDOW_MS = 4_000;
+    private static final long DISORDER_MS = 300;
+
+    record Event(int id, int card, int merchant, long timeMs) {}
+
+    final RecoveryFixture base = new RecoveryFixture(1);
+    private final List<Event> events = new ArrayList<>();
+    private final Random random = new Random(1);
+    private boolean sending;
+
+    long getTimeMs() {
+        return base.simulator.getCurrentTimeMs();
+    }
+
+    static JobSpec.Window createWindow(String keyField, String outputTopic) {
+        return new JobSpec.Window(
+                0, keyField, List.of(WINDOW_MS), List.of("count_4s"), 1, JobSpec.Emit.ON_EVENT, outputTopic);
+    }
+
+    static JobSpec createJob(
+            String name, @Nullable String schema, JobSpec.Mode mode, long startFromMs, JobSpec.Window... windows) {
+        List<JobSpec.Window> numbered = new ArrayList<>();
+        for (JobSpec.Window window : windows) {
+            numbered.add(window.replaceStageId(numbered.size() + 1));
+        }
+        JobSpec.Format format = schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
+        return new JobSpec(
+                name,
+                2,
+                1,
+                4,
+                new JobSpec.Source(
+                        RecoveryFixture.TOPIC, format, schema, "time", DISORDER_MS, 400, 500, 5_000, mode, startFromMs),
+                new JobSpec.Deduplicate("id", 3_000, name + "-unique"),
+                numbered,
+                name + "-exceptions");
+    }
+
+    JobStatus submitJob(JobSpec spec) {
+        return base.callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, spec)));
+    }
+
+    JobStatus updateJob(JobSpec spec) {
+        return base.callAdmin((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, spec)));
+    }
+
+    List<String> planUpdate(JobSpec spec) {
+        return base.callAdmin((service, requestId) -> service.planUpdate(new AdminRequest.UpdateJob(requestId, spec)))
+                .changes();
+    }
+
+    void appendValue(int partition, byte[] value) {
+        var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value));
+        var batch = new ProducedBatch(partition, Unpooled.wrappedBuffer(records.buffer()), result -> {});
+        int topicId = base.cluster.getTopic(RecoveryFixture.TOPIC).id();
+        var log = base.cluster.getLogEndpoint("log-0");
+        log.loop().executeTask(() -> log.service().appendBatches(1, topicId, List.of(batch)));
+    }
+
+    /** Sends a new event whose time differs from that of every other. */
+    Event sendEvent(int card, long timeMs) {
+        Event event = new Event(events.size(), card, random.nextInt(3), timeMs);
+        events.add(event);
+        sendCopy(event);
+        return event;
+    }
+
+    void sendCopy(Event event) {
+        String value = "{\"id\":%d,\"card\":%d,\"merchant\":%d,\"time\":%d}"
+                .formatted(event.id(), event.card(), event.merchant(), event.timeMs());
+        appendValue(random.nextInt(2), value.getBytes(UTF_8));
+    }
+
+    /** Runs {@code sender} every 23 ms, also during commands, until {@link #stopSending}. */
+    void startSending(Runnable sender) {
+        sending = true;
+        scheduleSend(sender);
+    }
+
+    private void scheduleSend(Runnable sender) {
+        base.simulator.scheduleAction(Duration.ofMillis(23), () -> {
+            if (sending) {
+                sender.run();
+                scheduleSend(sender);
+            }
+        });
+    }
+
+    /** Each event follows a copy of one that is up to 2 s old. */
+    void startTraffic() {
+        startSending(() -> {
+            if (!events.isEmpty()) {
+                sendCopy(events.get(events.size() - 1 - random.nextInt(Math.min(80, events.size()))));
+            }
+            sendEvent(random.nextInt(10), getTimeMs());
+        });
+    }
+
+    /** Returns when {@code job} has emitted the rows of all input, and fills no stage. */
+    void stopSending(String job) {
+        sending = false;
+        long endMs = getTimeMs();
+        waitForJob(
+                job,
+                status -> status.committedWatermark() > endMs + 100
+                        && status.coverage().stream()
+                                .noneMatch(limit -> limit.detail().contains("being computed")));
+    }
+
+    void waitForJob(String name, Predicate<JobStatus> condition) {
+        base.waitUntil(cluster -> condition.test(base.getJob(name)));
+    }
+
+    List<byte[]> readValues(String topic) {
+        History history = new History();
+        ModelConsumers consumers = new ModelConsumers(base.cluster, history, topic::equals);
+        consumers.finishReading();
+        base.simulator.runUntil(consumers::isFinished, Duration.ofSeconds(30));
+        return history.listRecords(topic).stream().map(record -> record.value()).toList();
+    }
+
+    List<String> readRows(String topic) {
+        return readValues(topic).stream()
+                .map(value -> new String(value, UTF_8))
+                .sorted()
+                .toList();
+    }
+
+    /** The rows of the events from {@code fromMs} on, by the plain recount of all events. */
+    List<String> recountRows(String keyField, long fromMs) {
+        ToIntFunction<Event> key = keyField.equals("card") ? Event::card : Event::merchant;
+        return events.stream()
+                .filter(event -> event.timeMs() >= fromMs)
+                .map(event -> "{\"%s\":%d,\"window_end\":%d,\"count_4s\":%d}"
+                        .formatted(
+                                keyField,
+                                key.applyAsInt(event),
+                                event.timeMs() + 1,
+                                events.stream()
+                                        .filter(other -> key.applyAsInt(other) == key.applyAsInt(event)
+                                                && other.timeMs() <= event.timeMs()
+                                                && other.timeMs() > event.timeMs() - WINDOW_MS)
+                                        .count()))
+                .sorted()
+                .toList();
+    }
+
+    void assertRows(String topic, String keyField, long fromMs) {
+        assertThat(readRows(topic)).isNotEmpty().containsExactlyElementsOf(recountRows(keyField, fromMs));
+    }
+
+    static long findFirstRowTime(List<String> rows) {
+        return rows.stream()
+                .mapToLong(row -> Long.parseLong(row.split("[:,]", -1)[3]) - 1)
+                .min()
+                .orElseThrow();
+    }
+}

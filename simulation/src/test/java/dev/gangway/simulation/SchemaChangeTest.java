@@ -1,0 +1,143 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.CountingFixture.createWindow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.apache.avro.SchemaBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job and its input topic must agree on the Avro schema, which may gain optional fields. */
+class SchemaChangeTest {
+    private static final String SCHEMA =
+            createFields("card", "merchant").endRecord().toString();
+    private static final String SWAPPED =
+            createFields("merchant", "card").endRecord().toString();
+    private static final String EXTENDED = createFields("card", "merchant")
+            .optionalLong("terminal")
+            .endRecord()
+            .toString();
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+
+    private static SchemaBuilder.FieldAssembler<org.apache.avro.Schema> createFields(String first, String second) {
+        return SchemaBuilder.record("Event")
+                .fields()
+                .requiredLong("id")
+                .requiredLong(first)
+                .requiredLong(second)
+                .requiredLong("time");
+    }
+
+    private static JobSpec createJob(String schema) {
+        return CountingFixture.createJob(
+                "job", schema, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, createWindow("card", "cards"));
+    }
+
+    private static AdminRequest.AlterTopic createAlteration(String requestId, String schema) {
+        return new AdminRequest.AlterTopic(
+                requestId, RecoveryFixture.TOPIC, null, null, new TopicSchema(JobSpec.Format.AVRO, schema));
+    }
+
+    private void declareSchema(String schema) {
+        base.callAdmin((service, requestId) -> service.alterTopic(createAlteration(requestId, schema)));
+    }
+
+    private void sendEvent(long id, boolean hasTerminal) {
+        ByteWriter value = new ByteWriter(32);
+        LongStream.of(id, 7, 99, fixture.getTimeMs()).forEach(value::writeZigzag);
+        if (hasTerminal) {
+            LongStream.of(1, 5).forEach(value::writeZigzag);
+        }
+        fixture.appendValue(0, value.toByteArray());
+    }
+
+    private List<Long> readFirstFields(String topic) {
+        return fixture.readValues(topic).stream()
+                .map(value -> new ByteReader().wrapArray(value, 0, value.length).readZigzag())
+                .toList();
+    }
+
+    @Test
+    void declaredSchemaIsTheWritersAndFieldsAreMatchedByName() {
+        declareSchema(SCHEMA);
+        fixture.submitJob(createJob(SWAPPED));
+        assertThat(fixture.planUpdate(createJob(SWAPPED))).isEmpty();
+        sendEvent(0, false);
+        fixture.stopSending("job");
+        assertThat(readFirstFields("cards")).containsExactly(7L);
+    }
+
+    @Test
+    void refusesSchemasThatWouldMisreadRecords() {
+        fixture.submitJob(createJob(SCHEMA));
+        JobSpec swapped = CountingFixture.createJob("other", SWAPPED, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST);
+        JobSpec json = CountingFixture.createJob("other", null, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST);
+        for (JobSpec spec : List.of(swapped, json)) {
+            assertThat(base.readRefusal((service, requestId) -> service.submitJob(
+                            new AdminRequest.SubmitJob(requestId + spec.source().format(), spec))))
+                    .contains("unlike in the job");
+        }
+        String required = createFields("card", "merchant")
+                .requiredLong("terminal")
+                .endRecord()
+                .toString();
+        for (String schema : List.of(SWAPPED, required)) {
+            assertThat(base.readRefusal(
+                            (service, requestId) -> service.alterTopic(createAlteration(requestId, schema))))
+                    .contains("job job cannot read");
+            assertThat(base.readRefusal((service, requestId) ->
+                            service.updateJob(new AdminRequest.UpdateJob(requestId, createJob(schema)))))
+                    .contains("source.schema");
+        }
+    }
+
+    /** Every second record has the field, also before the change, when it is malformed. A replay must agree. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void appendedFieldGivesEachRecordOneRow(boolean altersTopic) {
+        fixture.submitJob(createJob(SCHEMA));
+        AtomicLong eventCount = new AtomicLong();
+        fixture.startSending(() -> sendEvent(eventCount.get(), eventCount.getAndIncrement() % 2 == 1));
+        base.runForSeconds(3);
+        if (altersTopic) {
+            declareSchema(EXTENDED);
+        } else {
+            assertThat(fixture.planUpdate(createJob(EXTENDED)))
+                    .containsExactly("append the optional field terminal to source.schema");
+            fixture.updateJob(createJob(EXTENDED));
+        }
+        long firstIdAfterChange = eventCount.get();
+        base.cluster.getWorkers().get(0).killProcess();
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        List<Long> ids = new ArrayList<>(readFirstFields("job-unique"));
+        assertThat(readFirstFields("cards")).hasSameSizeAs(ids);
+        for (String row : fixture.readRows("job-exceptions")) {
+            long id = Long.parseLong(row.replaceFirst(".*\"event_id\":\"(\\d+)\".*", "$1"));
+            assertThat(id).isOdd().isLessThan(firstIdAfterChange);
+            ids.add(id);
+        }
+        assertThat(ids)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, eventCount.get()).boxed().toList());
+        assertThat(fixture.planUpdate(createJob(SCHEMA))).isEmpty();
+        for (String topic : List.of(RecoveryFixture.TOPIC, "job-unique")) {
+            assertThat(base.callAdmin((service, requestId) -> service.getTopicSchema(topic))
+                            .schema())
+                    .contains("terminal");
+        }
+    }
+}
