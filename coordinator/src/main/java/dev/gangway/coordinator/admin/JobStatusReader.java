@@ -39,7 +39,8 @@ final class JobStatusReader {
         AttemptMetrics metrics =
                 execution == null ? null : execution.getDriver().getMetrics();
         Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
-        boolean failing = rollback != null || (execution != null && execution.findError() != null);
+        boolean failing =
+                (rollback != null && job.state().holdsSlots()) || (execution != null && execution.findError() != null);
         boolean started = execution != null && !failing && execution.getDriver().isStarted();
         // During a switch, the tasks may still be those of the previous definition.
         JobSpec spec = group == null || group.hasStages(job.definition())
