@@ -52,3 +52,35 @@ So the pause events stayed. The two rows that are worse than 0.2.0 are producers
 replaced three narrower ones, so they stay steady a little longer.
 
 **Wrong guess:** that a reader could tell idle gaps from a slowdown by append times. `ProducerSlowdownTest` failed at once; only event times or the whole shard show the difference.
+
+## With real clients
+
+`tools/fault-matrix/run LOAD FAULT`, one run each, 12 partitions, on one 32-core host that other builds shared at load averages of 30 to 160. The fleet sent 2,000 events/s.
+The load generator itself paused for up to seconds there, so Java runs also had late records away from the fault; they are not listed, and the P99 could not be compared with 0.2.0's.
+
+| load | `max_out_of_orderness` | fault | stall, s | rows that differ |
+|---|---|---|---|---|
+| standard, 20,000 events/s | 50 ms | cold start | 2.5 | none |
+| the same | 50 ms | kill | 0.8 | none |
+| the same | 50 ms | 5 s pause | 1.2 | none |
+| 200 Java producers | 50 ms | kill | 2.9 | some, and one slow retry |
+| the same | 50 ms | drain | 2.7 | some |
+| the same | 50 ms | 5 s pause | 7.7 | some |
+| the same | 50 ms | restart of 12.2 s | 22.7 | some |
+| the same | 250 ms | 0.3 s pause | 1.0 | none |
+| the same | 250 ms | full disk for 10 s | 15.1 | none |
+| 40 Java producers | 250 ms | 20 s partition | 32.6 | some |
+| 40 librdkafka producers | 250 ms | kill, two runs | 2.8, 3.3 | none |
+| the same | 250 ms | restart | 30.1 | none |
+| 200 librdkafka producers | 250 ms | kill | 2.7 | 37 late records |
+
+The last row's producers include many that send less than one record a second. One that has not yet connected to the killed node learns of the new leader only at its first record
+for it, up to 1 s later and unseen by any node. After a pause or a drain, such producers get refusals for about 12 s, and results trail by up to 2.5 s meanwhile.
+
+**The default of `max_out_of_orderness`.** Without a fault, and after the first 4 s, no record of about 115,000 took over 73 ms with Java, or 91 ms with librdkafka, in the quietest runs. The first records of a cold
+Java process took up to 0.7 s. After a kill, 340 records of the slow librdkafka producers took over 50 ms, 181 over 250 ms, 94 over 500 ms and 3 over 1 s; the hold covered most. 500 ms leaves a wide margin over the ordinary
+delays and covers an idle producer's refusal and retry (about 0.13 s). Covering librdkafka after a kill would take over 1 s, on every row.
+
+**Tuned clients** stalled for 5.2 to 7.5 s in pauses of 5 and 35 s and in a 20 s partition. The first recipe only shortened timeouts and backoffs, and left 390 records late: sticky partitioners moved to the
+failed node up to 15 s later, with stale metadata. Hence the metadata age of 1 s. It also had `enable.idempotence=true` for librdkafka 2.0.2. In one of four such runs, at a load average of 120, sends then
+failed with "out of order sequence number". The cause was not found, and the recipe no longer has that setting; it has one run without it, a 35 s pause, which was exact.

@@ -204,7 +204,7 @@ class RecordClassesTest {
                 new Event(3, cardId, 0).formatJson(),
                 new Event(4, cardId, Long.MAX_VALUE).formatJson(),
                 valid.replace(cardId + ",", cardId + "x,"),
-                valid.replace(cardId + ",", cardId + ".5,"),
+                new Event(5, cardId, nowMs).formatJson().replace(cardId + ",", cardId + ".5,"),
                 valid.replace(cardId + ",", "x" + cardId + ","),
                 valid.replace(nowMs + "}", "\"" + cardId + "z\"}"),
                 valid.substring(0, valid.indexOf(", \"merchant_id")));
