@@ -2,14 +2,17 @@ package dev.gangway.simulation;
 
 import static dev.gangway.simulation.RecoveryFixture.JOB;
 import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static dev.gangway.simulation.RecoveryFixture.createWindow;
 import static dev.gangway.simulation.RecoveryFixture.hasShardFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
@@ -46,6 +49,10 @@ class MetadataRollbackTest {
 
         assertThat(awaitRollback()).contains("older than the log", "log node log-", "--accept-data-loss");
         fixture.runForSeconds(10);
+        assertThat(fixture.getStatus().nodes())
+                .filteredOn(node -> node.id().startsWith("log-"))
+                .extracting(NodeStatus::state)
+                .containsOnly(NodeStatus.State.RECOVERING);
         cluster.getConsensus().forceElection();
         assertThat(fixture.getJob(JOB).reason()).contains("older than the log");
         assertThat(fixture.readRefusal((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, TOPIC))))
@@ -155,7 +162,7 @@ class MetadataRollbackTest {
         fixture.runForSeconds(1);
         fixture.awaitJobProgress();
         fixture.verifyRecords();
-        new OutputCheck(RecoveryFixture.createSpec(JOB), fixture.history)
+        new OutputCheck(RecoveryFixture.createSpec(JOB, List.of()), fixture.history)
                 .checkOutput(fixture.getJob(JOB), new VisibilityCheck(cluster));
     }
 
@@ -211,6 +218,35 @@ class MetadataRollbackTest {
         assertThat(fixture.getStatus().waitingFor()).isNull();
         assertThat(fixture.readRefusal((service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id))))
                 .contains("nothing waits");
+    }
+
+    /** A changelog is trimmed behind each commit, so it soon lacks the state at the commit in a backup. */
+    @ParameterizedTest(name = "removesStage={0}")
+    @ValueSource(booleans = {false, true})
+    void windowsContinueExactlyFromABackupThatPredatesAnUpdate(boolean removesStage) {
+        JobSpec.Window cards = createWindow(1, "card_id");
+        JobSpec original = RecoveryFixture.createSpec(JOB, List.of(cards, createWindow(2, "merchant_id")));
+        JobSpec expected = removesStage ? RecoveryFixture.createSpec(JOB, List.of(cards)) : original;
+        fixture.submitJob(original);
+        fixture.produceRecords(TOPIC, 3);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.produceRecords(TOPIC, 2);
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, expected)));
+        fixture.produceRecords(TOPIC, 15);
+        fixture.verifyRecords();
+        fixture.produceRecords(TOPIC, 1);
+
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+        fixture.produceRecords(TOPIC, 2);
+        fixture.awaitJobProgress();
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, original)));
+        fixture.runForSeconds(5);
+        fixture.awaitJobProgress();
+
+        fixture.verifyRecords();
+        new OutputCheck(original, fixture.history).checkRecount();
     }
 
     private void restoreCoordinators(ConsensusGroup.Backup backup) {

@@ -106,10 +106,14 @@ final class RecoveryFixture {
     }
 
     void submitJob(String name) {
-        callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, createSpec(name))));
+        submitJob(createSpec(name, List.of()));
     }
 
-    static JobSpec createSpec(String name) {
+    void submitJob(JobSpec spec) {
+        callAdmin((service, requestId) -> service.submitJob(new AdminRequest.SubmitJob(requestId, spec)));
+    }
+
+    static JobSpec createSpec(String name, List<JobSpec.Window> windows) {
         return new JobSpec(
                 name,
                 2,
@@ -127,8 +131,19 @@ final class RecoveryFixture {
                         JobSpec.Mode.LIVE,
                         JobSpec.Source.EARLIEST),
                 new JobSpec.Deduplicate("event_id", 2_000, name + "-unique"),
-                List.of(),
+                windows,
                 name + "-exceptions");
+    }
+
+    static JobSpec.Window createWindow(int stageId, String keyField) {
+        return new JobSpec.Window(
+                stageId,
+                keyField,
+                List.of(1_000L),
+                List.of("count_1s"),
+                10,
+                JobSpec.Emit.ON_EVENT,
+                keyField + "-counts");
     }
 
     JobStatus getJob(String name) {
@@ -173,12 +188,20 @@ final class RecoveryFixture {
     }
 
     void produceRecords(String topic, int seconds, History target) {
-        ModelProducer producer = new ModelProducer(
+        ModelProducer producer = startProducer(topic, target);
+        runForSeconds(seconds);
+        finishProducer(producer);
+    }
+
+    ModelProducer startProducer(String topic, History target) {
+        return new ModelProducer(
                 cluster,
                 target,
                 new ProducerSettings(++lastProducerId, topic, ProducerSettings.Traffic.STEADY, 1_000),
                 events);
-        runForSeconds(seconds);
+    }
+
+    void finishProducer(ModelProducer producer) {
         producer.endSchedule();
         simulator.runUntil(producer::isClosed, TIMEOUT);
     }

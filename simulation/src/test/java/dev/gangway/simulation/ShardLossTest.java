@@ -8,14 +8,20 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
+import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -125,6 +131,72 @@ class ShardLossTest {
         }
         fixture.awaitReplication();
         fixture.produceRecords(TOPIC, 1, new History());
+    }
+
+    /** No worker keeps its state in memory, and the changelogs lack the ids and counts of the last second. */
+    @ParameterizedTest(name = "suspended={0}")
+    @ValueSource(booleans = {false, true})
+    void lostStateIsComputedAgainFromTheInput(boolean suspended) {
+        JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id")));
+        fixture.submitJob(spec);
+        fixture.produceRecords(TOPIC, 3);
+        Map<SimulatedHost, Map<String, byte[]>> oldFiles = new LinkedHashMap<>();
+        List<String> directories = cluster.refreshTopology().shards().stream()
+                .filter(shard -> shard.kind() == TopicKind.CHANGELOG)
+                .map(shard -> "shards/" + shard.id())
+                .toList();
+        for (SimulatedHost host : cluster.getLogNodes()) {
+            oldFiles.put(
+                    host,
+                    host.getDisk().listFiles().stream()
+                            .filter(path ->
+                                    directories.stream().anyMatch(directory -> path.startsWith(directory + "/")))
+                            .collect(Collectors.toMap(path -> path, host.getDisk()::readFile)));
+        }
+        ModelProducer producer = fixture.startProducer(TOPIC, fixture.history);
+        fixture.runForSeconds(2);
+        if (suspended) {
+            fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        oldFiles.forEach((host, files) -> {
+            host.killProcess();
+            directories.forEach(host.getDisk()::deletePath);
+            files.forEach(host.getDisk()::writeFile);
+            host.restartProcess();
+        });
+        fixture.runForSeconds(5);
+
+        assertThat(fixture.acceptDataLoss().jobs()).isNotEmpty();
+        if (suspended) {
+            fixture.callAdmin((service, id) -> service.resumeJob(new AdminRequest.ChangeJob(id, JOB)));
+        }
+        fixture.runForSeconds(3);
+        fixture.finishProducer(producer);
+        fixture.runForSeconds(2);
+        fixture.awaitJobProgress();
+
+        fixture.verifyRecords();
+        new OutputCheck(spec, fixture.history).checkRecount();
+    }
+
+    @Test
+    void jobThatHasLostInputRowsAndStateProcessesEveryNewRecord() {
+        fixture.submitJob(JOB);
+        loseNewestInput(false);
+        for (int index = 0; index < 2; index++) {
+            fixture.getLogNode(index).getDisk().eraseFiles();
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.runForSeconds(5);
+
+        fixture.acceptDataLoss();
+        History refill = new History();
+        fixture.produceRecords(TOPIC, 4, refill);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+
+        assertEveryRecordIsProcessed(refill);
     }
 
     private List<SimulatedDisk.Snapshot> takeSnapshots() {

@@ -37,9 +37,10 @@ class BackupTest {
         TestJob job = cluster.createJob("restored", 2).submitJob();
         sendEvents(job);
         job.waitForCommit();
-        job.suspendJob();
         Path backupFile = directory.resolve("metadata.backup");
         cluster.runSuccessfully("cluster backup", backupFile);
+        sendEvents(job);
+        job.waitForCommit();
         TestJob laterJob = cluster.createJob("later", 2);
         sendEvents(laterJob);
 
@@ -50,8 +51,8 @@ class BackupTest {
         Waiting.waitUntil(() -> cluster.runSuccessfully("cluster status"), text -> text.contains("--accept-data-loss"));
         cluster.runSuccessfully("cluster force-recovery --accept-data-loss");
 
-        job.resumeJob();
-        assertThat(job.verifyOutput().canonicalCount()).isEqualTo(EVENT_COUNT);
+        sendEvents(job);
+        assertThat(job.verifyOutput().canonicalCount()).isEqualTo(3 * EVENT_COUNT);
         assertThat(laterJob.readTopic(INPUT)).hasSize(EVENT_COUNT);
     }
 

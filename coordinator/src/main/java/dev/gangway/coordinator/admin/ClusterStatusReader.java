@@ -4,6 +4,7 @@ import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.LogSession;
+import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.membership.WorkerSession;
@@ -155,7 +156,9 @@ final class ClusterStatusReader {
                 health.listCaughtUpReplicas(shard),
                 health.getSizeBytes(shard),
                 health.getRecoveryReport(shard).waitsFor(),
-                waits.describeShard(shard));
+                membership.getWitnesses().findRollback() == null
+                        ? waits.describeShard(shard)
+                        : "unknown while the coordinators wait");
     }
 
     private List<NodeStatus> describeNodes() {
@@ -271,7 +274,11 @@ final class ClusterStatusReader {
         if (mode != NodeMode.ACTIVE) {
             return mode == NodeMode.DRAINED ? State.DRAINED : State.REMOVED;
         } else if (session == null) {
-            return State.DOWN;
+            // Coordinators that wait after a rollback accept no node, but the consent depends on which log nodes run.
+            LogWitnesses witnesses = membership.getWitnesses();
+            return witnesses.findRollback() != null && witnesses.hasPresentedCopy(nodeId)
+                    ? State.RECOVERING
+                    : State.DOWN;
         } else if (recovering) {
             return State.RECOVERING;
         }

@@ -69,7 +69,8 @@ final class JobDefinitions {
                 factory.shards.changelogShardIds(),
                 startMs,
                 0,
-                List.of());
+                List.of(),
+                false);
     }
 
     /** {@code latest} is the watermark at the submission, so that every later record has its rows. */
@@ -114,7 +115,8 @@ final class JobDefinitions {
                 old.changelogShardIds(),
                 old.startMs(),
                 0,
-                List.copyOf(removedStages));
+                List.copyOf(removedStages),
+                old.rebuilt());
     }
 
     /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.AdminError.Kind;
@@ -30,7 +31,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -47,6 +50,7 @@ final class ShardLossRecovery {
     private final ShardHealth health;
     private final List<String> losses = new ArrayList<>();
     private final List<AffectedJob> affectedJobs = new ArrayList<>();
+    private final Set<Long> jobIdsWithLostState = new TreeSet<>();
 
     ShardLossRecovery(Transaction transaction, Membership membership) {
         this.transaction = transaction;
@@ -62,6 +66,7 @@ final class ShardLossRecovery {
                 acceptLoss(shard);
             }
         }
+        rebuildLostState();
     }
 
     /** Covers the waiting shards of which {@code nodeId}, which is now abandoned, was the last missing replica. A majority
@@ -79,10 +84,20 @@ final class ShardLossRecovery {
                 acceptLoss(shard);
             }
         }
+        rebuildLostState();
     }
 
     DataLossReport createReport(long timeMs) {
         return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    /** Follows the rewinds of the input, which need the job's commit. */
+    private void rebuildLostState() {
+        for (long jobId : jobIdsWithLostState) {
+            Job job = metadata.getJob(jobId);
+            StateRebuild.rebuildState(transaction, job);
+            addEffect(job, "has lost state, and computes it again from the retained input");
+        }
     }
 
     private void acceptLoss(ShardInfo shard) {
@@ -116,12 +131,15 @@ final class ShardLossRecovery {
                 addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
             } else if (reads) {
                 rewindJob(job, shard);
-            } else if (job.id() == shard.jobId()) {
-                JobTransitions.restartWithoutState(transaction, job, "shard " + shard.id() + " continued after a loss");
+            } else if (job.id() == shard.jobId() && shard.kind() == TopicKind.OUTPUT) {
+                JobTransitions.restartWithoutState(
+                        transaction, job, "output shard " + shard.id() + " continued after a loss");
                 addEffect(
                         job,
-                        "has lost " + (shard.kind() == TopicKind.OUTPUT ? "rows" : "state") + " in shard " + shard.id()
-                                + ", and fails if it needs what it cannot compute again");
+                        "does not write the lost rows of shard " + shard.id()
+                                + " again, and fails if nothing of that shard is left");
+            } else if (job.id() == shard.jobId() && JobSwitches.hasStarted(job)) {
+                jobIdsWithLostState.add(job.id());
             }
         }
     }
@@ -147,7 +165,7 @@ final class ShardLossRecovery {
 
     private void rewindCheckpoints(Job job, Map<Integer, Long> endOffsets) {
         long minWatermark = job.spec().source().mode() == JobSpec.Mode.LIVE
-                ? job.committed().watermark() + UNCOMMITTED_RESULTS_MS
+                ? Math.max(job.committed().watermark(), job.progress().visibleWatermark()) + UNCOMMITTED_RESULTS_MS
                 : Watermarks.MIN;
         Map<Integer, InputLoss> lossesByPartition = new TreeMap<>();
         endOffsets.forEach(

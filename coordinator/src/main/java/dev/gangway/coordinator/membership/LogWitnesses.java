@@ -77,6 +77,10 @@ public final class LogWitnesses {
         return clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS;
     }
 
+    public boolean hasPresentedCopy(String nodeId) {
+        return copiesByNodeId.containsKey(nodeId);
+    }
+
     public Collection<MetadataCopy> getCopies() {
         return Collections.unmodifiableCollection(copiesByNodeId.values());
     }

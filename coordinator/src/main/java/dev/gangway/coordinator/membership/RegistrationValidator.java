@@ -97,7 +97,8 @@ final class RegistrationValidator {
                         .formerClusterIds()
                         .contains(copy.topology().clusterId())) {
             return "its data directory has clusterId=" + copy.topology().clusterId() + ", not "
-                    + metadata.getClusterId();
+                    + metadata.getClusterId()
+                    + ". If this holds for every log node, it is the coordinators that run on the wrong data directories";
         }
         return metadata.findWorker(node.nodeId()) != null ? "a worker has this id" : null;
     }

@@ -93,6 +93,14 @@ public sealed interface Change {
         }
     }
 
+    /** Makes the job start to read again, as it did before its first commit. */
+    record DiscardCommit(long jobId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).discardCommit());
+        }
+    }
+
     record RecordDataLoss(DataLossReport report) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

@@ -241,6 +241,16 @@ public record Job(
         return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
+    /** The checkpoints stay for their end offsets and {@link InputLoss} prefixes, and pin all input. */
+    Job discardCommit() {
+        List<SourceCheckpoint> checkpoints = committed().checkpoints().stream()
+                .map(checkpoint -> new SourceCheckpoint(checkpoint.partition(), 0, checkpoint.state()))
+                .toList();
+        Progress newProgress = progress.replaceCommit(
+                new CommittedEpoch(0, 0, Watermarks.MIN, checkpoints, List.of()), progress.visibleWatermark());
+        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
+    }
+
     Job recordRestartPhases(RestartPhases phases) {
         List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);

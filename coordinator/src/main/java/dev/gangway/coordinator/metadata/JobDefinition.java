@@ -1,9 +1,12 @@
 package dev.gangway.coordinator.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     input, or that an earlier release stored
  * @param parentId the job whose added stages this one fills, or 0
  * @param removedStages whose output topics an update may continue
+ * @param rebuilt whether a live job has lost its state, and has started again at {@code startMs}
  */
 public record JobDefinition(
         JobSpec spec,
@@ -29,7 +33,8 @@ public record JobDefinition(
         List<Integer> changelogShardIds,
         long startMs,
         long parentId,
-        List<RemovedStage> removedStages) {
+        List<RemovedStage> removedStages,
+        boolean rebuilt) {
     private static final long PRODUCER_HISTORY_MS = 60_000;
 
     /**
@@ -84,9 +89,9 @@ public record JobDefinition(
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
     }
 
-    /** A fill must find the same records late as its parent, so it first reads what the watermark remembers. */
+    /** A fill or a rebuild must find the same records late as the job did, so it first reads what the watermark remembers. */
     public long findWatermarkHistoryMs() {
-        return parentId == 0 ? 0 : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
+        return parentId == 0 && !rebuilt ? 0 : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
     }
 
     public JobDefinition replaceStages(UnaryOperator<Stage> replacement) {
@@ -105,6 +110,37 @@ public record JobDefinition(
                 changelogShardIds,
                 startMs,
                 parentId,
-                removedStages);
+                removedStages,
+                rebuilt);
+    }
+
+    /** Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. */
+    public JobDefinition restartAt(long timeMs, Map<Integer, Integer> changelogIdsByStageId) {
+        List<Stage> newStages = stages.stream()
+                .map(stage -> new Stage(
+                        stage.stageId(),
+                        stage.outputTopicId(),
+                        requireNonNull(changelogIdsByStageId.get(stage.stageId())),
+                        stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                                ? stage.historyStart()
+                                : Math.max(
+                                        stage.historyStart(),
+                                        findWindow(stage.stageId()).findWindowStart(timeMs)),
+                        stage.historyMs(),
+                        stage.filling()))
+                .toList();
+        return new JobDefinition(
+                spec,
+                inputTopicId,
+                inputPartitionCount,
+                exceptionsTopicId,
+                newStages,
+                lastStageId,
+                outputShardIds,
+                changelogShardIds,
+                timeMs,
+                parentId,
+                removedStages,
+                spec.source().mode() == JobSpec.Mode.LIVE);
     }
 }

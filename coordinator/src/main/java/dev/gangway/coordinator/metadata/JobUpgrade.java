@@ -18,6 +18,7 @@ final class JobUpgrade {
             ((ObjectNode) definition)
                     .put("startMs", Watermarks.MIN)
                     .put("parentId", 0)
+                    .put("rebuilt", false)
                     .putArray("removedStages");
             definition.get("stages").forEach(stage -> ((ObjectNode) stage).put("filling", false));
         }

@@ -66,7 +66,8 @@ public final class Fills {
                 definition.changelogShardIds(),
                 startMs,
                 parent.id(),
-                List.of());
+                List.of(),
+                false);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
     }
 

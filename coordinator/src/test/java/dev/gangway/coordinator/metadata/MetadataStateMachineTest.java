@@ -98,7 +98,8 @@ class MetadataStateMachineTest {
                 List.of(),
                 Watermarks.MIN,
                 0,
-                List.of());
+                List.of(),
+                false);
         stateMachine.applyCommand(proposeChanges(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
     }
 

@@ -23,7 +23,7 @@ final class PartitionState {
     final long endOffset;
     final long committedWatermark;
     final PartitionWatermark watermark;
-    private final List<InputLoss> losses = new ArrayList<>();
+    final List<InputLoss> losses = new ArrayList<>();
     long nextOffset;
     long clockMs = Watermarks.MIN;
 

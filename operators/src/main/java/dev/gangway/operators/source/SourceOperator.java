@@ -54,6 +54,15 @@ public final class SourceOperator {
                 this, new PartitionState(source, partition, startOffset, effectiveEndOffset, Watermarks.MIN));
     }
 
+    /** Starts at {@code startOffset}, and takes only the end offset and the input losses from {@code checkpoint}. */
+    public PartitionReader restartReader(SourceCheckpoint checkpoint, long startOffset) {
+        PartitionState previous = restoreState(checkpoint, Watermarks.MIN);
+        PartitionState state =
+                new PartitionState(source, previous.partition, startOffset, previous.endOffset, Watermarks.MIN);
+        state.losses.addAll(previous.losses);
+        return new PartitionReader(this, state);
+    }
+
     /**
      * The reader drops the records with an effective time below {@code committedWatermark}, and does not count them.
      */

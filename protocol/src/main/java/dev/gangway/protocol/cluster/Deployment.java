@@ -81,8 +81,8 @@ public record Deployment(
     /**
      * A committed epoch: every record with an effective time below {@code watermark} is processed, and no other.
      *
-     * @param attempt the attempt that committed it; 0, with epoch 0 and no checkpoints, before the first commit
-     * @param checkpoints one per input partition
+     * @param attempt the attempt that committed it; 0, with epoch 0, before the first commit
+     * @param checkpoints one per input partition. Epoch 0 has none, or those of a discarded commit
      */
     public record CommittedEpoch(
             long attempt,

@@ -55,7 +55,7 @@ public final class OutputCheck {
         }
     }
 
-    private void checkRecount() {
+    public void checkRecount() {
         List<LogRecord> records = Stream.concat(
                         Stream.of(job.source().topic(), job.exceptionsTopic()), job.listRowTopics().stream())
                 .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())

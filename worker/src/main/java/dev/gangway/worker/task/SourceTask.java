@@ -178,6 +178,15 @@ final class SourceTask {
         pendingInputs.clear();
     }
 
+    /** A job that rebuilds its state starts again, and has the checkpoints of its discarded commit. */
+    private PartitionReader startReader(int partition, long startOffset, long endOffset) {
+        return deployment.base().checkpoints().stream()
+                .filter(checkpoint -> checkpoint.partition() == partition)
+                .findFirst()
+                .map(checkpoint -> operator.restartReader(checkpoint, startOffset))
+                .orElseGet(() -> operator.startReader(partition, startOffset, endOffset));
+    }
+
     private void sendBarrier() {
         long previousWatermark = getSentWatermark();
         if (unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
@@ -250,8 +259,7 @@ final class SourceTask {
                     (response, payload) -> {
                         LogResponse.Offsets offsets = (LogResponse.Offsets) response;
                         for (int i = 0; i < indexArray.length; i++) {
-                            addPartition(
-                                    operator.startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
+                            addPartition(startReader(indexArray[i], offsets.offsets()[i], offsets.endOffsets()[i]));
                         }
                         if (offsets.deletedThroughMs() >= startFromMs) {
                             deletedThroughMs = Math.max(deletedThroughMs, offsets.deletedThroughMs());
