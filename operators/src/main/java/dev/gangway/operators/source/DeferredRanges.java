@@ -93,6 +93,11 @@ final class DeferredRanges {
         return minTime;
     }
 
+    /** Where the first range starts, or {@link Long#MAX_VALUE}. */
+    long getFirstOffset() {
+        return rangesByOffset.isEmpty() ? Long.MAX_VALUE : rangesByOffset.firstKey();
+    }
+
     long getRecordCount() {
         return recordCount;
     }

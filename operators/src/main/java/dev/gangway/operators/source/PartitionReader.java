@@ -135,6 +135,7 @@ public final class PartitionReader extends PartitionCursor {
      * between calls.
      */
     public SourceCheckpoint takeCheckpoint(long jobWatermark) {
-        return replayPoints.takeCheckpoint(jobWatermark);
+        // The checkpoint pins the input, and a deferred range is read again from its start.
+        return replayPoints.takeCheckpoint(jobWatermark, deferred.getFirstOffset());
     }
 }

@@ -33,9 +33,14 @@ final class ReplayPoints {
         candidates.addLast(new Point(checkpoint, maxEffectiveTime));
     }
 
-    /** The newest point before which every effective time is below {@code watermark}. Older points are dropped. */
-    SourceCheckpoint takeCheckpoint(long watermark) {
-        while (!candidates.isEmpty() && candidates.getFirst().maxEffectiveTime < watermark) {
+    /**
+     * The newest point up to {@code maxOffset} before which every effective time is below {@code watermark}. Older
+     * points are dropped.
+     */
+    SourceCheckpoint takeCheckpoint(long watermark, long maxOffset) {
+        while (!candidates.isEmpty()
+                && candidates.getFirst().maxEffectiveTime < watermark
+                && candidates.getFirst().checkpoint.offset() <= maxOffset) {
             current = candidates.removeFirst().checkpoint;
         }
         return current;

@@ -8,6 +8,8 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class SendRecordWriter implements AutoCloseable {
 
     private final PrintWriter writer;
     private final CompletableFuture<Void> pauseDetector;
+    private final ExecutorService formatter = Executors.newSingleThreadExecutor();
     private volatile boolean isClosed;
 
     /** With a null {@code file}, the lines are discarded. */
@@ -29,8 +32,9 @@ final class SendRecordWriter implements AutoCloseable {
                 CompletableFuture.runAsync(this::detectPauses, task -> new Thread(task, "pause-detector").start());
     }
 
+    /** The client's I/O thread calls it. Formatting there would keep a producer that has fallen behind from catching up. */
     void writeSend(Send send) {
-        writer.println(send.formatLine());
+        formatter.execute(() -> writer.println(send.formatLine()));
     }
 
     private void detectPauses() {
@@ -49,6 +53,8 @@ final class SendRecordWriter implements AutoCloseable {
     public void close() throws IOException {
         isClosed = true;
         pauseDetector.join();
+        CompletableFuture.runAsync(() -> {}, formatter).join();
+        formatter.shutdown();
         writer.close();
         if (writer.checkError()) {
             throw new IOException("could not write the send record");

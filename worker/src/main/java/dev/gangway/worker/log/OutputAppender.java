@@ -2,9 +2,12 @@ package dev.gangway.worker.log;
 
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,12 +17,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the sealed ranges of one member's {@link PartitionWriter}s. Those of one shard share a request. */
+/**
+ * Sends the sealed ranges of one member's {@link PartitionWriter}s. Those of one shard share a request. No row waits for
+ * a changelog, so its ranges are collected for a while, which saves requests and syncs.
+ */
 public final class OutputAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
 
+    private static final long CHANGELOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
     private final LogClient log;
     private final long fence;
     private final long maxPendingBytes;
@@ -29,13 +40,17 @@ public final class OutputAppender {
     /** Sealed and not durable. */
     private long pendingBytes;
 
+    private EventLoop.@Nullable Timer changelogTimer;
+
     /** {@code progressListener} runs after each answer of the log; {@code dataLossListener} receives a reason. */
     public OutputAppender(
+            EventLoop loop,
             LogClient log,
             long fence,
             long maxPendingBytes,
             Runnable progressListener,
             Consumer<String> dataLossListener) {
+        this.loop = loop;
         this.log = log;
         this.fence = fence;
         this.maxPendingBytes = maxPendingBytes;
@@ -51,20 +66,27 @@ public final class OutputAppender {
      */
     public PartitionWriter createWriter(
             int topicId, int partition, RangeCutter cutter, long durableTime, long startMs) {
-        int shardId =
-                topicId == Deployment.NO_TOPIC ? -1 : log.getTopic(topicId).findShardId(partition);
-        return new PartitionWriter(
-                shardsById.computeIfAbsent(shardId, ShardAppender::new),
-                topicId,
-                partition,
-                cutter,
-                durableTime,
-                startMs);
+        TopicInfo topic = topicId == Deployment.NO_TOPIC ? null : log.getTopic(topicId);
+        ShardAppender shard = shardsById.computeIfAbsent(
+                topic == null ? -1 : topic.findShardId(partition),
+                shardId -> new ShardAppender(shardId, topic != null && topic.kind() == TopicKind.CHANGELOG));
+        return new PartitionWriter(shard, topicId, partition, cutter, durableTime, startMs);
     }
 
-    /** Sends every sealed range. */
+    /** Sends the sealed rows now, and the sealed changelog batches soon. */
     public void flushRanges() {
-        shardsById.values().forEach(ShardAppender::sendRequests);
+        for (ShardAppender shard : shardsById.values()) {
+            if (!shard.isChangelog) {
+                shard.sendRequests();
+            } else if (shard.unsentBytes > 0 && changelogTimer == null) {
+                changelogTimer = loop.scheduleTask(CHANGELOG_DELAY_NS, this::flushChangelogs);
+            }
+        }
+    }
+
+    private void flushChangelogs() {
+        changelogTimer = null;
+        shardsById.values().stream().filter(shard -> shard.isChangelog).forEach(ShardAppender::sendRequests);
     }
 
     /** Sends the ranges that fill a request, or all of them if the operators would otherwise wait for ever. */
@@ -83,6 +105,9 @@ public final class OutputAppender {
 
     public void close() {
         log.cancelRequests(this);
+        if (changelogTimer != null) {
+            changelogTimer.cancel();
+        }
         shardsById.clear();
     }
 
@@ -91,11 +116,13 @@ public final class OutputAppender {
     /** The writers of one shard. */
     final class ShardAppender {
         private final int shardId;
+        private final boolean isChangelog;
         private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
         private long unsentBytes;
 
-        private ShardAppender(int shardId) {
+        private ShardAppender(int shardId, boolean isChangelog) {
             this.shardId = shardId;
+            this.isChangelog = isChangelog;
         }
 
         void addUnsentRange(PartitionWriter writer, long byteCount) {

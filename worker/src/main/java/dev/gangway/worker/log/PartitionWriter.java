@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionWriter implements BatchSink {
     /** A larger range is cut. */
     static final int MAX_RANGE_BYTES = 8 << 20;
+    /** Ranges that wait to be sent are merged up to this size. */
+    private static final int MAX_MERGED_BYTES = 64 << 10;
     /** Half of a frame. Only a changelog batch can be larger, since it cannot be cut within a step. */
     static final int MAX_BATCH_BYTES = Network.MAX_FRAME_BYTES / 2;
 
@@ -163,7 +165,14 @@ public final class PartitionWriter implements BatchSink {
     }
 
     private void queueRange(BatchRange range) {
-        unsentRanges.add(range);
+        BatchRange last = unsentRanges.peekLast();
+        if (last != null && last.countBytes() + range.countBytes() <= MAX_MERGED_BYTES) {
+            List<byte[]> batches = new ArrayList<>(unsentRanges.removeLast().batches());
+            batches.addAll(range.batches());
+            unsentRanges.add(new BatchRange(last.start(), range.end(), batches));
+        } else {
+            unsentRanges.add(range);
+        }
         shard.addUnsentRange(this, range.countBytes());
     }
 }

@@ -90,6 +90,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
         appender = new OutputAppender(
+                services.loop(),
                 services.log(),
                 deployment.fence(),
                 budget.computeAppendBytes(),
@@ -303,7 +304,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     private void timeDurableRows() {
-        stopwatch.finishStep(EpochStep.APPEND, Math.min(epochs.findDurableWatermark(), stages.findVisibleTime()));
+        stopwatch.finishStep(EpochStep.APPEND, stages.findVisibleTime());
     }
 
     /** The nodes that keep the durable watermark at {@code watermark}. */

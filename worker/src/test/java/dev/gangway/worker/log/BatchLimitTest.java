@@ -9,6 +9,7 @@ import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.Simulator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,10 +17,11 @@ import org.junit.jupiter.api.Test;
 class BatchLimitTest {
     @Test
     void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
-        LogClient log = new LogClient(new Simulator(1).addHost("worker").start().createEnvironment());
+        Environment environment = new Simulator(1).addHost("worker").start().createEnvironment();
+        LogClient log = new LogClient(environment);
         TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-        OutputAppender appender = new OutputAppender(log, 1, 1 << 20, () -> {}, reason -> {});
+        OutputAppender appender = new OutputAppender(environment.loop(), log, 1, 1 << 20, () -> {}, reason -> {});
         BatchSink changelog = appender.createWriter(topic.id(), 3, ChangelogBatches::cutRange, 0, 0);
         byte[] batch = new byte[PartitionWriter.MAX_BATCH_BYTES + 1];
 
