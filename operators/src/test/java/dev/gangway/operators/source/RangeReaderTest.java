@@ -38,7 +38,9 @@ class RangeReaderTest {
         for (long watermark = Watermarks.MIN; watermark < Watermarks.MAX; ) {
             long dueTime = source.getHistogram().findLimit(budgetBytes / 2);
             int earlierCount = sink.results.size();
+            long pinnedOffset = reader.takeCheckpoint(watermark).offset();
             for (RangeReader next; (next = reader.findRangeReader(dueTime, Watermarks.MAX)) != null; rereadCount++) {
+                assertThat(next.getNextOffset()).isGreaterThanOrEqualTo(pinnedOffset);
                 next.readBatches(log.get((int) next.getNextOffset() / BATCH_RECORDS), List.of(), APPEND_TIME_MS);
             }
             long previousWatermark = watermark;
