@@ -13,6 +13,8 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -127,6 +129,34 @@ class CompleteRowsTest {
         fixture.assertRows("cards", "card", EARLIEST);
         fixture.assertRows("merchants", "merchant", EARLIEST);
         assertThat(fixture.recountRows("card", EARLIEST)).containsAll(fixture.readRows("crads"));
+    }
+
+    /** A third of the events are late, so the reference is a job that has had the stage from the start. */
+    @ParameterizedTest
+    @EnumSource
+    void lateEventsGiveTheRowsOfAStageThatRanAllAlong(JobSpec.Emit emit) {
+        Function<String, JobSpec.Window> createStage = topic -> new JobSpec.Window(
+                0, "merchant", List.of(1_000L, 4_000L), List.of("count_1s", "count_4s"), 250, emit, topic);
+        fixture.submitJob(createJob("reference", null, Mode.LIVE, EARLIEST, createStage.apply("expected")));
+        fixture.submitJob(createLiveJob(createStage.apply("restored")));
+        Random random = new Random(1);
+        fixture.startSending(() -> fixture.sendEvent(0, fixture.getTimeMs() - (random.nextInt(3) == 0 ? 1_500 : 0)));
+        base.runForSeconds(6);
+        fixture.updateJob(createLiveJob(createStage.apply("added")));
+        base.runForSeconds(5);
+        fixture.updateJob(createLiveJob(createStage.apply("added"), createStage.apply("restored")));
+        base.runForSeconds(2);
+        fixture.stopSending("job");
+        base.runForSeconds(5);
+
+        List<String> expected = fixture.readRows("expected");
+        long firstRowMs = findFirstRowTime(fixture.readRows("added"));
+        assertThat(fixture.readRows("job-exceptions")).isNotEmpty().isEqualTo(fixture.readRows("reference-exceptions"));
+        assertThat(fixture.readRows("restored")).containsExactlyElementsOf(expected);
+        assertThat(fixture.readRows("added"))
+                .containsExactlyElementsOf(expected.stream()
+                        .filter(row -> findFirstRowTime(List.of(row)) >= firstRowMs)
+                        .toList());
     }
 
     @Test

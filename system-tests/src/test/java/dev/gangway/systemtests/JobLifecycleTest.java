@@ -206,4 +206,25 @@ class JobLifecycleTest {
         assertThat(status.path("attempt").asInt()).isEqualTo(1);
         assertThat(status.path("running_tasks").asInt()).isEqualTo(8);
     }
+
+    @Test
+    void updatePrintsItsChangesAndThePreviousFileUndoesIt() throws Exception {
+        TestJob job = cluster.createJob("undone", 2).submitJob();
+        try (EventProducer producer = job.createProducer().startTraffic(400)) {
+            job.waitForCommit();
+            job.setField("/windows/0/output", job.getTopic("mistyped"));
+            assertThat(cluster.runSuccessfully("job update --dry-run", job.writeFile()))
+                    .contains("remove the window stage " + job.getTopic(CARD_COUNTS), "nothing was changed");
+            assertThat(cluster.runSuccessfully("topic list")).doesNotContain("mistyped");
+            assertThat(cluster.queryJson("job update", job.writeFile()).path("changes"))
+                    .hasSize(2);
+            job.waitForCommit();
+            job.setField("/windows/0/output", job.getTopic(CARD_COUNTS));
+            assertThat(cluster.runSuccessfully("job update", job.writeFile())).contains("continues in its old topic");
+            Waiting.waitUntil(
+                    () -> cluster.runSuccessfully("job status", job.getName()), status -> !status.contains("Coverage"));
+            producer.sendNewEvents(10);
+        }
+        job.verifyOutput();
+    }
 }

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.EventProducer;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class MemoryLimitTest {
     @RegisterExtension
@@ -38,5 +43,27 @@ class MemoryLimitTest {
         cluster.startCluster("--worker-heap=1g");
         job.resumeJob();
         assertThat(job.verifyOutput().canonicalCount()).isEqualTo(idCount);
+    }
+
+    @Test
+    void jobRunBeyondItsHeapExitsWithAdvice(@TempDir Path directory) throws Exception {
+        Path job = Files.writeString(
+                directory.resolve("job.yaml"),
+                "{name: job, source: {topic: input, format: json, event_time: time}, deduplicate: {key: id, retention: 1m, output: unique}}");
+        Path input = Files.write(
+                directory.resolve("input.jsonl"),
+                IntStream.range(0, 1000)
+                        .mapToObj(id -> "{\"id\":" + id + ",\"time\":0,\"padding\":\"" + "x".repeat(50_000) + "\"}")
+                        .toList());
+        Command.Result result = Command.runProgram(
+                "env",
+                "GANGWAY_JAVA_OPTIONS=-Xmx32m",
+                "bin/gangway",
+                "job",
+                "run",
+                job.toString(),
+                "--input",
+                input.toString());
+        assertThat(result.requireExitCode(1).stderr()).contains("does not fit in memory");
     }
 }
