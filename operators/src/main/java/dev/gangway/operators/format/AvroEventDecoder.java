@@ -16,8 +16,8 @@ final class AvroEventDecoder implements EventDecoder {
      * One field of the record, in schema order.
      *
      * @param usage null if the job does not read the field
-     * @param plainLong whether the type is a long, without a union
-     * @param plainUuid whether the type is a fixed of 16 bytes, without a union
+     * @param plainLong whether the field is required and a long, without a union
+     * @param plainUuid whether the field is required and a fixed of 16 bytes, without a union
      * @param onlyKey the key that receives the value, if that is the field's only use
      * @param defaultDatum what replaces the field if the value ends before it; null if it may not
      * @param logicalType decides which spellings are one key; empty if each is its own
@@ -77,8 +77,10 @@ final class AvroEventDecoder implements EventDecoder {
                 usage,
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
                 AvroType.createSymbolKeys(valueSchema),
-                field.schema().getType() == Schema.Type.LONG,
-                field.schema().getType() == Schema.Type.FIXED && field.schema().getFixedSize() == KeyText.UUID_BYTES,
+                !optional && field.schema().getType() == Schema.Type.LONG,
+                !optional
+                        && field.schema().getType() == Schema.Type.FIXED
+                        && field.schema().getFixedSize() == KeyText.UUID_BYTES,
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
                 optional && (usage == null || !usage.isRequired()) ? AvroSchemas.encodeDefault(field) : null,
                 legacyRules ? "" : Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""));
@@ -93,9 +95,6 @@ final class AvroEventDecoder implements EventDecoder {
             try {
                 EventField usage = step.usage;
                 Key onlyKey = step.onlyKey;
-                if (step.defaultDatum != null && input.getRemaining() == 0) {
-                    input.wrapArray(step.defaultDatum, 0, step.defaultDatum.length);
-                }
                 if (step.plainLong) {
                     long zigzag = input.readVarint();
                     if (usage != null) {
@@ -108,11 +107,10 @@ final class AvroEventDecoder implements EventDecoder {
                     }
                 } else if (step.plainUuid && usage != null && onlyKey != null) {
                     int start = input.skipBytes(KeyText.UUID_BYTES);
-                    byte[] array = input.getArray();
-                    onlyKey.setUuid(Bytes.getLong(array, start), Bytes.getLong(array, start + Long.BYTES));
+                    onlyKey.setUuid(Bytes.getLong(value, start), Bytes.getLong(value, start + Long.BYTES));
                     idReadable |= usage.id();
                 } else if (usage == null) {
-                    step.type.skipDatum(input, 0);
+                    step.type.skipDatum(selectInput(step), 0);
                 } else if (readField(step, usage)) {
                     idReadable |= usage.id();
                 } else if (!usage.isRequired()) {
@@ -137,9 +135,16 @@ final class AvroEventDecoder implements EventDecoder {
         return event;
     }
 
+    /** Points {@link #input} at the field's default if the value has ended before the field. */
+    private ByteReader selectInput(Step step) {
+        return step.defaultDatum != null && input.getRemaining() == 0
+                ? input.wrapArray(step.defaultDatum, 0, step.defaultDatum.length)
+                : input;
+    }
+
     /** Returns false for null. */
     private boolean readField(Step step, EventField usage) {
-        AvroType branch = step.type.readBranch(input);
+        AvroType branch = step.type.readBranch(selectInput(step));
         switch (branch.getType()) {
             case NULL -> {
                 return false;
