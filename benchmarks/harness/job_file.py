@@ -12,6 +12,8 @@ def write_job_file(options: argparse.Namespace, directory: Path) -> Path:
     text = replace_field(text, "format", options.format)
     if options.max_parallelism:
         text = f"max_parallelism: {options.max_parallelism}\n" + remove_field(text, "max_parallelism")
+    if options.replicas > 1:
+        text = f"replicas: {options.replicas}\n" + remove_field(text, "replicas")
     if options.retention:
         text = replace_field(text, "retention", options.retention)
     if options.format == "json":

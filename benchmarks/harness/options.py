@@ -16,6 +16,8 @@ PEER_DRAIN_S = 8
 def configure_peer(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
     if options.format != "avro" or options.string_ids or options.string_cards or options.retention:
         parser.error(f"--engine={options.engine} runs only the unchanged example job")
+    if options.replicas > 1:
+        parser.error(f"--engine={options.engine} does not support --replicas={options.replicas}")
     if any((fault.action, fault.target, fault.duration_s) != ("kill", "worker", None) for fault in options.fault):
         parser.error(f"--engine={options.engine} supports only --fault=kill:worker@SECOND")
     options.recount = "none"
@@ -43,7 +45,8 @@ def parse_options() -> argparse.Namespace:
 
     job = parser.add_argument_group("job")
     job.add_argument("--job", type=Path, default=REPOSITORY / "examples/card-velocity.yaml", help="job file to vary")
-    job.add_argument("--parallelism", type=int, help="tasks per stage; by default the number of workers")
+    job.add_argument("--parallelism", type=int, help="tasks per stage; by default the workers of one copy")
+    job.add_argument("--replicas", type=int, choices=[1, 2], default=1, help="copies of the task group")
     job.add_argument("--max-parallelism", type=int, help="key groups")
     job.add_argument("--retention", help="deduplication retention, such as 30s")
     job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
@@ -75,8 +78,9 @@ def parse_options() -> argparse.Namespace:
     tools.add_argument("--output", type=Path, help="directory that receives summary.json, all reports and node logs")
 
     options = parser.parse_args()
-    options.parallelism = options.parallelism or options.workers
-    options.slots = options.slots or math.ceil(STAGE_COUNT * options.parallelism / max(options.workers - 1, 1))
+    workers_per_copy = max(options.workers // options.replicas, 1)
+    options.parallelism = options.parallelism or workers_per_copy
+    options.slots = options.slots or math.ceil(STAGE_COUNT * options.parallelism / max(workers_per_copy - 1, 1))
     if options.engine != GANGWAY:
         configure_peer(parser, options)
     if options.ramp > options.warm_up:

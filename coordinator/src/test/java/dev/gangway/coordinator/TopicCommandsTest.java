@@ -221,7 +221,8 @@ class TopicCommandsTest {
                 spec.deduplicate(),
                 spec.windows(),
                 spec.exceptionsTopic(),
-                List.of(retention));
+                List.of(retention),
+                1);
     }
 
     private TopicStatus describeTopic(String name) {

@@ -11,6 +11,7 @@ import dev.gangway.simulation.check.LatenessCheck;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.check.StatusMonitor;
 import dev.gangway.simulation.check.VisibilityCheck;
+import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.FleetProducer;
 import dev.gangway.simulation.client.History;
@@ -22,6 +23,7 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.fault.FaultSchedule;
 import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.Choices;
+import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
 import dev.gangway.verifier.lateness.LateCause;
@@ -69,6 +71,9 @@ final class ClusterSimulation {
     /** Of this many consecutive seeds, one has a fleet beside the steady producers, and one has it instead of them. */
     private static final int FLEET_SEED_PERIOD = 4;
 
+    /** Of this many consecutive seeds, one suspends its first job under load after the recovery. */
+    private static final int STOP_SEED_PERIOD = 3;
+
     private static final long LAST_ROW_DELAY_MS = JobShapes.MAX_CLOCK_SKEW_MS + JobShapes.MAX_WINDOW_MS;
 
     private final Simulator simulator;
@@ -94,7 +99,7 @@ final class ClusterSimulation {
 
     ClusterSimulation(Simulator simulator) {
         this.simulator = simulator;
-        scenario = Scenario.generateScenario(simulator.getRandom());
+        scenario = Scenario.generateScenario(simulator.getSeed(), simulator.getRandom());
         LOG.info("{}", scenario);
         Duration maxLatency = Duration.ofMillis(Choices.chooseInt(simulator.getRandom(), 1, 4, 8, 8, 12));
         simulator.getNetwork().setLatency(maxLatency.dividedBy(4), maxLatency);
@@ -118,6 +123,10 @@ final class ClusterSimulation {
         long faultStartMs = simulator.getCurrentTimeMs();
         int faultCount = injectFaults();
         awaitRecovery();
+        long recoveredMs = simulator.getCurrentTimeMs();
+        if (simulator.getSeed() % STOP_SEED_PERIOD == 0) {
+            suspendAndResumeJob(scenario.jobs().get(0).name());
+        }
         List<Outage> outages = List.of(new Outage(Outage.Kind.REFUSAL, faultStartMs, simulator.getCurrentTimeMs()));
 
         allProducers.forEach(SimulatedProducer::endSchedule);
@@ -129,7 +138,8 @@ final class ClusterSimulation {
         for (JobSpec spec : scenario.jobs()) {
             status.jobs().stream()
                     .filter(job -> job.name().equals(spec.name()))
-                    .forEach(job -> new OutputCheck(spec, history).checkOutput(job, visibility));
+                    .forEach(job -> new OutputCheck(spec, history)
+                            .checkOutput(job, visibility, mayHaveGaps(spec) ? recoveredMs : null));
         }
         List<LateCause> lateCauses = scenario.jobs().stream()
                 .filter(job -> job.source().topic().equals(Scenario.LIVE_TOPIC))
@@ -213,26 +223,55 @@ final class ClusterSimulation {
         long faultEndMs = simulator.getCurrentTimeMs();
         simulator.scheduleAction(SLOW_KEY_GROUP_PERIOD, cluster::removeSlowKeyGroup);
         awaitReplication();
-        awaitStatus(
-                "every job runs",
-                current -> operator.isIdle()
-                        && current.jobs().stream()
-                                .allMatch(job -> job.state() == JobState.RUNNING || job.state() == JobState.FINISHED),
-                CAPACITY_TIMEOUT);
+        awaitRunningJobs();
         awaitWatermark(faultEndMs);
         if (scenario.awaitsFullCapacity()) {
             awaitStatus("every job has grown back", this::hasFullCapacity, CAPACITY_TIMEOUT);
         }
     }
 
+    private void suspendAndResumeJob(String name) {
+        operator.suspendJob(name);
+        waitUntil("the job is suspended", operator::isIdle, RECOVERY_TIMEOUT);
+        // Appends that are in flight arrive.
+        simulator.runFor(Duration.ofMillis(200));
+        JobStatus job = new AdminSession(cluster, "status")
+                .awaitResult((service, requestId) -> service.getJobStatus(name), RECOVERY_TIMEOUT);
+        if (job.state() == JobState.SUSPENDED && !job.reason().contains("rows beyond committed_watermark")) {
+            visibility.observeStop(job);
+        }
+        awaitRunningJobs();
+    }
+
+    /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible or has failed. */
+    private boolean mayHaveGaps(JobSpec job) {
+        return operator.hasRemovedWindow(job)
+                && (job.source().mode() == JobSpec.Mode.BACKFILL
+                        || scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1)
+                        || scenario.cluster().loopMemoryBytes() < ClusterShape.AMPLE_MEMORY_BYTES);
+    }
+
+    private void awaitRunningJobs() {
+        awaitStatus(
+                "every job runs",
+                current -> operator.isIdle()
+                        && current.jobs().stream()
+                                .allMatch(job -> job.state() == JobState.RUNNING || job.state() == JobState.FINISHED),
+                CAPACITY_TIMEOUT);
+    }
+
     private boolean hasFullCapacity(StatusMonitor.Status current) {
         List<JobStatus> jobs =
                 current.jobs().stream().filter(job -> !job.state().hasEnded()).toList();
         int neededSlots = jobs.stream()
-                .mapToInt(job -> job.requestedParallelism() * (job.stages().size() + 1))
+                .mapToInt(job -> job.copies().size()
+                        * job.requestedParallelism()
+                        * (job.stages().size() + 1))
                 .sum();
         return neededSlots > scenario.cluster().countSlots()
-                || jobs.stream().allMatch(job -> job.parallelism() == job.requestedParallelism());
+                || jobs.stream()
+                        .allMatch(job -> job.copies().stream()
+                                .allMatch(copy -> copy.current() && copy.parallelism() == job.requestedParallelism()));
     }
 
     private void awaitReplication() {

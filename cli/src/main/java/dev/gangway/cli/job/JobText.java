@@ -45,10 +45,11 @@ final class JobText {
                     spec.deduplicate().outputTopic());
         }
         spec.windows().forEach(window -> stages.addRow("window", window.keyField(), window.outputTopic()));
-        return "Job %s is valid. It needs %d slots: %d stages with parallelism %d.\n\n%s"
+        return "Job %s is valid. It needs %d slots: %s%d stages with parallelism %d.\n\n%s"
                 .formatted(
                         spec.name(),
-                        (long) spec.countStages() * spec.parallelism(),
+                        (long) spec.replicas() * spec.countStages() * spec.parallelism(),
+                        spec.replicas() > 1 ? spec.replicas() + " copies of " : "",
                         spec.countStages(),
                         spec.parallelism(),
                         stages);
@@ -96,7 +97,8 @@ final class JobText {
         Table stages = new Table("STAGE", "KEY", "OUTPUT TOPIC", "ROWS IN THIS ATTEMPT");
         job.stages()
                 .forEach(stage -> stages.addRow(stage.kind(), stage.keyField(), stage.outputTopic(), stage.rowCount()));
-        return summary + "\n\n" + stages + (job.recentRestarts().isEmpty() ? "" : "\n\n" + formatRestarts(job));
+        return summary + "\n\n" + stages + (job.copies().size() > 1 ? "\n\n" + formatCopies(job) : "")
+                + (job.recentRestarts().isEmpty() ? "" : "\n\n" + formatRestarts(job));
     }
 
     private static void addMetrics(Table summary, JobMetrics metrics) {
@@ -141,6 +143,21 @@ final class JobText {
                         step.getValue().p50Ms(),
                         step.getValue().p99Ms()))
                 .collect(Collectors.joining(", "));
+    }
+
+    private static Table formatCopies(JobStatus job) {
+        Table copies = new Table("COPY", "STATE", "CURRENT", "TASKS", "WORKERS", "RESTARTS", "WATERMARK");
+        for (JobStatus.Copy copy : job.copies()) {
+            copies.addRow(
+                    copy.index(),
+                    copy.state(),
+                    copy.current() ? "yes" : "no",
+                    copy.runningTasks(),
+                    copy.workers().size(),
+                    copy.restartCount(),
+                    formatWatermark(copy.emittedWatermark()));
+        }
+        return copies;
     }
 
     private static Table formatRestarts(JobStatus job) {

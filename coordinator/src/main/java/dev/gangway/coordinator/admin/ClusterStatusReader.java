@@ -168,7 +168,7 @@ final class ClusterStatusReader {
         coordinators.addresses().forEach((id, address) -> nodes.add(describeCoordinator(id, address, healthyIds)));
         metadata.getLogNodes().forEach(node -> nodes.add(describeLogNode(node)));
         Map<String, Long> stateBytes = new HashMap<>();
-        for (Job job : metadata.getJobs()) {
+        for (Job job : metadata.getCopies()) {
             Execution execution = executor.findExecution(job);
             if (execution != null) {
                 execution.getDriver().getMetrics().addStateBytes(stateBytes);

@@ -31,6 +31,7 @@ import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,11 @@ final class JobOperations {
         requireFreeSlots(metadata, spec, SlotAllocator.countFullSlots(spec), "");
         transaction.addChange(new Change.DefineJob(jobId, definition, clock.getWallClockMs()));
         transaction.addChange(new Change.FenceJob(jobId, null));
+        if (spec.replicas() > 1) {
+            transaction.addChange(new Change.AddCopy(jobId));
+        }
         scheduler.deployJob(transaction, jobId, new Scheduler.Trigger(null, "submitted", false));
+        requireFullGroups(metadata, jobId);
         transaction.addChange(
                 new Change.PutSubmission(new Submission(jobId, request, input != null && input.schema() == null)));
     }
@@ -138,7 +143,7 @@ final class JobOperations {
         }
         if (schemaChanged
                 || !Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
-            Fills.deleteFill(transaction, job.id());
+            Fills.deleteFill(transaction, job);
             if (JobSwitches.hasStarted(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }
@@ -149,11 +154,60 @@ final class JobOperations {
             requireSlotsForUpdate(metadata, job, spec);
         }
         transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
-        if (job.needsSlots() && metadata.getJob(job.id()).fence().pendingSwitch() == null) {
+        changeCopyCount(transaction, metadata.getJob(job.id()));
+        // Planned moves rescale two running copies, one at a time.
+        boolean movesLater = !schemaChanged
+                && spec.windows().equals(job.spec().windows())
+                && metadata.listCopies(job).stream()
+                                .filter(copy -> copy.state().holdsSlots())
+                                .count()
+                        > 1;
+        if (job.needsSlots() && metadata.getJob(job.id()).fence().pendingSwitch() == null && !movesLater) {
             scheduler.deployJob(
                     transaction,
                     job.id(),
                     new Scheduler.Trigger(null, "updated", job.state().holdsSlots()));
+            if (spec.replicas() > job.spec().replicas()) {
+                requireFullGroups(metadata, job.id());
+            }
+        }
+    }
+
+    private static void changeCopyCount(Transaction transaction, Job job) {
+        Job second = transaction.getMetadata().findOtherCopy(job);
+        if (second == null && job.spec().replicas() > 1) {
+            transaction.addChange(new Change.AddCopy(job.id()));
+            if (!job.needsSlots()) {
+                JobTransitions.stopJob(
+                        transaction, job, job.state(), job.attempt().reason());
+            }
+        } else if (second != null && job.spec().replicas() == 1) {
+            if (job.state().holdsSlots()) {
+                // The new attempt takes over the second copy's commit if that is newer.
+                transaction.addChange(
+                        new Change.BeginAttempt(job.id(), JobState.RECOVERING, "updated", job.findActiveGroup(), null));
+            }
+            transaction.addChange(new Change.DeleteJob(second.id()));
+        }
+    }
+
+    /** Enough free slots in total do not suffice for two copies, which share no worker. */
+    private void requireFullGroups(Metadata metadata, long jobId) {
+        JobSpec spec = metadata.getJob(jobId).spec();
+        List<Integer> taskCounts = metadata.listCopies(metadata.getJob(jobId)).stream()
+                .map(Job::findActiveGroup)
+                .map(group -> group == null ? 0 : group.countTasks())
+                .toList();
+        int copySlots = spec.parallelism() * spec.countStages();
+        if (Collections.min(taskCounts) < copySlots) {
+            requireCompleteMembership();
+            throw new AdminException(
+                    Kind.REFUSED_FOR_SLOTS,
+                    "job " + spec.name() + " needs " + SlotAllocator.countFullSlots(spec)
+                            + " slots, " + copySlots + " for each of replicas=" + spec.replicas()
+                            + " on separate workers, but the "
+                            + (pool.countFreeSlots(metadata) + SlotAllocator.countFullSlots(spec))
+                            + " that are free cannot be divided so");
         }
     }
 
@@ -163,7 +217,7 @@ final class JobOperations {
             requireCompleteMembership();
             requireFreeSlots(
                     transaction.getMetadata(), job.spec(), SlotAllocator.countMinimumSlots(job.spec()), "at least ");
-            transaction.addChange(new Change.BeginAttempt(job.id(), JobState.WAITING_FOR_SLOTS, "resumed", null, null));
+            JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "resumed");
             scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
         }
     }

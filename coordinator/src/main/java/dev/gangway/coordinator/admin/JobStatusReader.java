@@ -10,14 +10,18 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
+import dev.gangway.coordinator.scheduling.CopyLags;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Describes jobs, from the committed metadata and their executions. */
 final class JobStatusReader {
@@ -33,30 +37,38 @@ final class JobStatusReader {
         this.movePlanner = movePlanner;
     }
 
-    JobStatus describeJob(Job job) {
+    JobStatus describeJob(Job firstCopy) {
+        List<Job> copies = store.getCommitted().listCopies(firstCopy);
+        List<JobStatus.Copy> copyStatuses =
+                copies.stream().map(this::describeCopy).toList();
+        JobStatus.Copy leading = Collections.max(
+                copyStatuses,
+                Comparator.comparing((JobStatus.Copy copy) -> copy.state().holdsSlots())
+                        .thenComparing(copy -> copy.state() == JobState.RUNNING)
+                        .thenComparing(JobStatus.Copy::current));
+        Job job = copies.get(leading.index());
         Execution execution = executor.findExecution(job);
-        TaskGroup group = job.findActiveGroup();
         AttemptMetrics metrics =
                 execution == null ? null : execution.getDriver().getMetrics();
-        Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
-        boolean failing =
-                (rollback != null && job.state().holdsSlots()) || (execution != null && execution.findError() != null);
-        boolean started = execution != null && !failing && execution.getDriver().isStarted();
+        TaskGroup group = job.findActiveGroup();
         // During a switch, the tasks may still be those of the previous definition.
         JobSpec spec = group == null || group.hasStages(job.definition())
                 ? job.spec()
                 : job.findRunningDefinition().spec();
         return new JobStatus(
                 spec.name(),
-                failing ? JobState.RECOVERING : job.state(),
-                rollback != null
-                        ? rollback.describeWait()
-                        : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
-                job.history().groupCount(),
-                job.committed().epoch(),
+                leading.state(),
+                copies.size() > 1 && job.needsSlots() ? joinReasons(copyStatuses) : leading.reason(),
+                copies.stream()
+                        .mapToLong(copy -> Math.max(0, copy.history().groupCount() - copy.findCopyIndex()))
+                        .sum(),
+                copies.stream()
+                        .mapToLong(copy -> copy.committed().epoch())
+                        .max()
+                        .orElseThrow(),
                 Watermarks.toReported(job.progress().visibleWatermark()),
-                started && group != null ? group.countTasks() : 0,
-                group == null ? 0 : group.parallelism(),
+                copyStatuses.stream().mapToInt(JobStatus.Copy::runningTasks).sum(),
+                leading.parallelism(),
                 spec.parallelism(),
                 spec.minParallelism(),
                 spec.maxParallelism(),
@@ -64,22 +76,65 @@ final class JobStatusReader {
                 job.definition().startMs() == Watermarks.MIN
                         ? null
                         : job.definition().startMs(),
-                JobCoverage.describeCoverage(job, store.getCommitted().findFill(job.id())),
+                JobCoverage.describeCoverage(job, store.getCommitted().findFill(job)),
                 spec.source().topic(),
                 describeStages(spec, stageId -> metrics == null ? 0 : metrics.countRows(stageId)),
+                copyStatuses.stream().flatMap(copy -> copy.workers().stream()).toList(),
+                copyStatuses.stream().mapToLong(JobStatus.Copy::restartCount).sum(),
+                copies.size() > 1 ? mergeRestarts(copies) : job.history().recentRestarts(),
+                metrics == null ? null : metrics.findWatermarkHolder(),
+                metrics == null ? null : metrics.summarizeMetrics(job),
+                copyStatuses);
+    }
+
+    private JobStatus.Copy describeCopy(Job job) {
+        Execution execution = executor.findExecution(job);
+        TaskGroup group = job.findActiveGroup();
+        Rollback rollback = job.needsSlots() ? witnesses.findRollback() : null;
+        boolean failing = rollback != null || (execution != null && execution.findError() != null);
+        boolean started = execution != null && !failing && execution.getDriver().isStarted();
+        return new JobStatus.Copy(
+                job.findCopyIndex(),
+                failing && group != null ? JobState.RECOVERING : job.state(),
+                rollback != null
+                        ? rollback.describeWait()
+                        : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
+                !failing && CopyLags.isCurrent(job, store.getCommitted().findOtherCopy(job)),
+                Watermarks.toReported(job.findEmittedWatermark()),
+                started && group != null ? group.countTasks() : 0,
+                group == null ? 0 : group.parallelism(),
                 group == null
                         ? List.of()
                         : List.copyOf(group.countTasksByWorker().keySet()),
-                job.history().restartCount(),
-                job.history().recentRestarts(),
-                metrics == null ? null : metrics.findWatermarkHolder(),
-                metrics == null ? null : metrics.summarizeMetrics(job));
+                job.history().restartCount());
+    }
+
+    private static String joinReasons(List<JobStatus.Copy> copies) {
+        return copies.stream()
+                .filter(copy -> !copy.reason().isEmpty())
+                .map(copy -> "copy " + copy.index() + ": " + copy.reason())
+                .collect(Collectors.joining("; "));
+    }
+
+    private static List<JobStatus.Restart> mergeRestarts(List<Job> copies) {
+        List<JobStatus.Restart> restarts = copies.stream()
+                .flatMap(copy -> copy.history().recentRestarts().stream()
+                        .map(restart -> new JobStatus.Restart(
+                                restart.timeMs(),
+                                restart.node(),
+                                "copy " + copy.findCopyIndex() + ": " + restart.cause(),
+                                restart.stallMs(),
+                                restart.phases())))
+                .sorted(Comparator.comparingLong(JobStatus.Restart::timeMs))
+                .toList();
+        return restarts.subList(Math.max(0, restarts.size() - Job.MAX_RECENT_RESTARTS), restarts.size());
     }
 
     private static String describeStoppedJob(Job job) {
         String reason = job.attempt().reason();
         if (job.state() == JobState.WAITING_FOR_SLOTS) {
-            return "needs at least " + SlotAllocator.countMinimumSlots(job.spec()) + " slots; " + reason;
+            return "needs at least " + SlotAllocator.countMinimumSlots(job.spec()) + " slots"
+                    + (job.spec().replicas() > 1 ? " on workers without the other copy; " : "; ") + reason;
         }
         return job.state().hasEnded()
                 ? reason
@@ -97,7 +152,9 @@ final class JobStatusReader {
         if (job.state() == JobState.RECOVERING) {
             reasons.add(job.attempt().reason());
         }
-        if (!driver.isFenced()) {
+        if (job.awaitsFirstCopy()) {
+            reasons.add("waiting for the first commit of copy 0");
+        } else if (!driver.isFenced()) {
             reasons.add("waiting for the fence of its shards");
         } else if (!driver.isStarted()) {
             reasons.add("waiting for " + driver.getUnpreparedWorkers().size() + " workers to prepare");
@@ -105,7 +162,9 @@ final class JobStatusReader {
         if (execution.countRestoringMembers() > 0) {
             reasons.add(execution.countRestoringMembers() + " members are restoring state");
         }
-        if (driver.getGroup().parallelism() < job.spec().parallelism()) {
+        if (driver.getGroup().parallelism() > job.spec().parallelism()) {
+            reasons.add("waiting to shrink to parallelism " + job.spec().parallelism());
+        } else if (driver.getGroup().parallelism() < job.spec().parallelism()) {
             reasons.add("slots suffice only for parallelism "
                     + driver.getGroup().parallelism() + " of " + job.spec().parallelism());
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The rules of {@code job update}: parallelism may change, and window stages may be added or removed. */
+/** The rules of {@code job update}: parallelism and replicas may change, and window stages may be added or removed. */
 final class JobUpdates {
     private static final long FORMER_MAX_OUT_OF_ORDERNESS_MS = 50;
     private static final long FORMER_FAILOVER_TIMEOUT_MS = 45_000;
@@ -44,7 +44,8 @@ final class JobUpdates {
                 old.deduplicate(),
                 mergeWindows(job, update.windows()),
                 old.exceptionsTopic(),
-                old.outputRetentions());
+                old.outputRetentions(),
+                update.replicas());
     }
 
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
@@ -118,8 +119,8 @@ final class JobUpdates {
         if (!accessor.apply(old).equals(accessor.apply(update))) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
-                    field + " cannot be updated; an update may change parallelism and min_parallelism, add or remove"
-                            + " entries of windows, and append optional fields to source.schema");
+                    field + " cannot be updated; an update may change parallelism, min_parallelism and replicas, add"
+                            + " or remove entries of windows, and append optional fields to source.schema");
         }
     }
 }

@@ -53,6 +53,7 @@ public final class LeaderAdminService implements AdminService {
 
     private final MetadataStore store;
     private final Membership membership;
+    private final MovePlanner movePlanner;
     private final CoordinatorGroup coordinators;
     private final PendingResults pendingResults;
     private final JobOperations jobOperations;
@@ -71,6 +72,7 @@ public final class LeaderAdminService implements AdminService {
             CoordinatorGroup coordinators) {
         this.store = store;
         this.membership = membership;
+        this.movePlanner = movePlanner;
         this.coordinators = coordinators;
         pendingResults = new PendingResults(clock);
         jobOperations = new JobOperations(clock, membership, scheduler);
@@ -397,7 +399,13 @@ public final class LeaderAdminService implements AdminService {
             return Optional.empty();
         }
         JobStatus status = jobReader.describeJob(job);
-        return status.committedEpoch() > 0 ? Optional.of(status) : findStartedJob(name);
+        boolean secondCopyStarts = store.getCommitted().listCopies(job).stream()
+                .anyMatch(copy -> copy.findCopyIndex() > 0
+                        && copy.state() == JobState.RECOVERING
+                        && copy.history().restartCount() == 0);
+        return status.committedEpoch() > 0
+                ? Optional.of(status).filter(unused -> !secondCopyStarts)
+                : findStartedJob(name);
     }
 
     private Optional<JobStatus> findStartedJob(String name) {
@@ -413,12 +421,13 @@ public final class LeaderAdminService implements AdminService {
     /** The status must say when an added stage has its first row, which its fill's first commit decides. */
     private Optional<JobStatus> findUpdatedJob(String name) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
-        Job fill = store.getCommitted().findFill(job.id());
+        Job fill = store.getCommitted().findFill(job);
         boolean undecided = job.fence().pendingSwitch() != null
+                || movePlanner.isRescaling(job)
                 || (!job.definition().listFillingStages().isEmpty() && (fill == null || !Fills.hasStarted(fill)));
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
-                        && !(undecided && job.state().holdsSlots()));
+                        && !(undecided && status.state().holdsSlots()));
     }
 
     private Optional<JobStatus> findStoppedJob(String name) {

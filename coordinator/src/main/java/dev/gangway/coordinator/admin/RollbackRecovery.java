@@ -85,9 +85,13 @@ final class RollbackRecovery {
 
     private void adoptJobs(List<Job> jobs) {
         for (Job known : List.copyOf(metadata.getJobs())) {
-            Job fill = metadata.findFill(known.id());
+            Job fill = metadata.findFill(known);
             if (fill != null && jobs.stream().noneMatch(job -> job.id() == fill.id())) {
-                Fills.deleteFill(transaction, known.id());
+                Fills.deleteFill(transaction, known);
+            }
+            Job second = metadata.findOtherCopy(known);
+            if (second != null && jobs.stream().noneMatch(job -> job.id() == second.id())) {
+                transaction.addChange(new Change.DeleteJob(second.id()));
             }
         }
         jobs.forEach(job -> transaction.addChange(new Change.PutJob(job)));
@@ -152,15 +156,14 @@ final class RollbackRecovery {
     }
 
     private boolean isUsedByJob(TopicInfo changelog) {
-        return metadata.getJobsAndFills().stream()
+        return metadata.getCopiesAndFills().stream()
                 .filter(job -> !job.state().hasEnded())
                 .flatMap(job -> job.listAllStages().stream())
                 .anyMatch(stage -> stage.changelogTopicId() == changelog.id());
     }
 
-    /** The job's shards may have a fence that the metadata has lost, so it needs a newer one. */
     private void restartJob(Job job) {
-        transaction.addChange(new Change.FenceJob(job.id(), job.fence().pendingSwitch()));
+
         JobTransitions.restartWithoutState(transaction, job, CAUSE);
         affectedJobs.add(new AffectedJob(
                 job.spec().name(),

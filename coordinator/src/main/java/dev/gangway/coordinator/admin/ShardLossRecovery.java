@@ -130,7 +130,7 @@ final class ShardLossRecovery {
             if (reads && sealed) {
                 addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
             } else if (reads) {
-                rewindJob(job, shard);
+                rewindJob(metadata.findNewestCopy(job), shard);
             } else if (job.id() == shard.jobId() && shard.kind() == TopicKind.OUTPUT) {
                 JobTransitions.restartWithoutState(
                         transaction, job, "output shard " + shard.id() + " continued after a loss");
@@ -152,7 +152,7 @@ final class ShardLossRecovery {
                     Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
         }
         rewindCheckpoints(job, endOffsets);
-        Job fill = metadata.findFill(job.id());
+        Job fill = metadata.findFill(job);
         if (fill != null) {
             rewindCheckpoints(fill, endOffsets);
         }

@@ -26,6 +26,8 @@ final class UpdateChanges {
                 "min_parallelism",
                 old.spec().minParallelism(),
                 update.spec().minParallelism());
+        addNumberChange(
+                changes, "replicas", old.spec().replicas(), update.spec().replicas());
         listFields(update.spec()).stream()
                 .skip(listFields(old.spec()).size())
                 .forEach(field -> changes.add("append the optional field " + field.name() + " to source.schema"));

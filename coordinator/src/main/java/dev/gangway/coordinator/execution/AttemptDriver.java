@@ -46,6 +46,7 @@ public final class AttemptDriver {
     private final MetadataStore store;
     private final Membership membership;
     private final long fixedIntervalMs;
+    private final String name;
     private final TaskGroup group;
     private final Map<String, Long> incarnations = new LinkedHashMap<>();
     private final Set<String> unpreparedWorkers = new LinkedHashSet<>();
@@ -62,6 +63,7 @@ public final class AttemptDriver {
         this.store = store;
         this.membership = membership;
         this.fixedIntervalMs = fixedIntervalMs;
+        name = job.describeCopy();
         group = requireNonNull(job.findActiveGroup());
         deployment = Deployments.buildDeployment(store.getCommitted(), job, fixedIntervalMs);
         group.members().forEach(member -> incarnations.put(member.workerId(), member.incarnation()));
@@ -95,7 +97,7 @@ public final class AttemptDriver {
         return Collections.unmodifiableSet(unpreparedWorkers);
     }
 
-    /** False while the attempt waits for the job's shards to report their fence. */
+    /** False while the attempt waits for the job's shards to report their fence, or for the first copy to commit. */
     public boolean isFenced() {
         return fenced;
     }
@@ -143,12 +145,11 @@ public final class AttemptDriver {
                 && group.members().get(memberIndex).workerId().equals(session.getNodeId());
     }
 
-    /** Called at first, and after each change of the topology. */
+    /** Called at first, after each change of the topology, and after each commit of the job's other copy. */
     void startIfFenced() {
         Metadata metadata = store.getCommitted();
-        if (!fenced
-                && !stopped
-                && metadata.findFence(metadata.getJob(getJobId())).endWatermark() != null) {
+        Job job = metadata.getJob(getJobId());
+        if (!fenced && !stopped && metadata.findFence(job).endWatermark() != null && !job.awaitsFirstCopy()) {
             fenced = true;
             deployment = buildCurrentDeployment();
             restartTimer.recordFenced();
@@ -184,11 +185,7 @@ public final class AttemptDriver {
             restartTimer.recordPrepared();
             committer.start();
             instructWorkers(listSessions());
-            LOG.info(
-                    "Job {} started attempt={} on {} workers",
-                    deployment.spec().name(),
-                    getAttempt(),
-                    incarnations.size());
+            LOG.info("Job {} started attempt={} on {} workers", name, getAttempt(), incarnations.size());
         }
     }
 
@@ -227,11 +224,7 @@ public final class AttemptDriver {
     }
 
     private void publishPhases(RestartPhases phases) {
-        LOG.info(
-                "Job {} restarted as attempt={}; phases in ms: {}",
-                deployment.spec().name(),
-                getAttempt(),
-                phases.formatDurations());
+        LOG.info("Job {} restarted as attempt={}; phases in ms: {}", name, getAttempt(), phases.formatDurations());
         Job job = store.getProposed().findJob(getJobId());
         if (job != null && job.attempt().number() == getAttempt()) {
             store.proposeChanges(List.of(new Change.RecordRestartPhases(getJobId(), phases)));

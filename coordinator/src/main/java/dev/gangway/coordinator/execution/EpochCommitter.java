@@ -41,13 +41,18 @@ final class EpochCommitter {
         this.clock = clock;
         this.store = store;
         this.driver = driver;
-        collector = new EpochCollector(
+        collector = createFirstCollector(job);
+    }
+
+    private EpochCollector createFirstCollector(Job job) {
+        return new EpochCollector(
                 job.committed().epoch() + 1,
                 job.committed().watermark(),
                 driver.getGroup().members().size());
     }
 
     void start() {
+        collector = createFirstCollector(store.getCommitted().getJob(driver.getJobId()));
         requestMs = clock.getTimeMs();
         lastProgressMs = requestMs;
         notAwaitingInputMs = requestMs;
@@ -107,7 +112,7 @@ final class EpochCommitter {
         long visibleWatermark = commit.emitPositions().stream()
                 .mapToLong(EmitPosition::emittedThrough)
                 .reduce(commit.watermark(), Math::min);
-        Job fill = store.getProposed().findFill(job.id());
+        Job fill = store.getProposed().findFill(job);
         for (JobDefinition.Stage stage : job.definition().listFillingStages()) {
             long startMs = job.definition().findWindow(stage.stageId()).findRowTime(stage.historyStart());
             visibleWatermark =

@@ -61,7 +61,7 @@ public final class JobExecutor {
                 requireNonNull(executionsByJobId.remove(jobId)).stop();
             }
         }
-        for (Job job : store.getCommitted().getJobsAndFills()) {
+        for (Job job : store.getCommitted().getCopiesAndFills()) {
             Execution current = findExecution(job);
             if (current != null) {
                 current.getDriver().startIfFenced();
@@ -105,6 +105,11 @@ public final class JobExecutor {
         Execution execution = findExecution(job);
         if (execution != null) {
             execution.getDriver().handleCommit(job);
+        }
+        Job other = store.getCommitted().findOtherCopy(job);
+        Execution otherExecution = other == null ? null : findExecution(other);
+        if (otherExecution != null) {
+            otherExecution.getDriver().startIfFenced();
         }
     }
 

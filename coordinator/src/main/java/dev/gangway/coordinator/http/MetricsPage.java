@@ -110,6 +110,7 @@ final class MetricsPage {
         metrics.addGauge("job_parallelism", "Tasks per stage in the current group", labels, job.parallelism());
         metrics.addGauge(
                 "job_requested_parallelism", "Tasks per stage in the job file", labels, job.requestedParallelism());
+        job.copies().forEach(copy -> addCopy(metrics, labels.add("copy", Integer.toString(copy.index())), copy));
         if (job.metrics() != null) {
             addMeasurements(metrics, labels, job.metrics());
             addHold(metrics, labels, job.watermarkHolder());
@@ -119,6 +120,12 @@ final class MetricsPage {
                 metrics.addCounter("job_rows", "Rows written in the current attempt", stageLabels, stage.rowCount());
             }
         }
+    }
+
+    private static void addCopy(MetricCollector metrics, Labels labels, JobStatus.Copy copy) {
+        metrics.addFlag("job_copy_current", "1 if the copy runs and is not behind the other", labels, copy.current());
+        metrics.addGauge("job_copy_parallelism", "Tasks per stage in the copy", labels, copy.parallelism());
+        metrics.addCounter("job_copy_restarts", "Restarts of the copy", labels, copy.restartCount());
     }
 
     private static void addHold(MetricCollector metrics, Labels labels, JobStatus.@Nullable WatermarkHolder holder) {

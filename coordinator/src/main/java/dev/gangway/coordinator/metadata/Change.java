@@ -89,7 +89,7 @@ public sealed interface Change {
     record RewindInput(long jobId, Map<Integer, InputLoss> losses) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putJob(metadata.getJob(jobId).rewindInput(losses));
+            metadata.replaceCopies(metadata.getJob(jobId), copy -> copy.rewindInput(losses));
         }
     }
 
@@ -97,7 +97,8 @@ public sealed interface Change {
     record DiscardCommit(long jobId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putJob(metadata.getJob(jobId).discardCommit());
+            Job newest = metadata.findNewestCopy(metadata.getJob(jobId));
+            metadata.replaceCopies(newest, copy -> copy.adoptCommit(newest).discardCommit());
         }
     }
 
@@ -174,6 +175,15 @@ public sealed interface Change {
         }
     }
 
+    /** Gives the job a second copy, which waits for slots. */
+    record AddCopy(long jobId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(jobId).createSecondCopy(metadata.getNextJobId()));
+        }
+    }
+
+    /** The id of a first copy deletes both. */
     record DeleteJob(long jobId) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
@@ -182,7 +192,7 @@ public sealed interface Change {
     }
 
     /**
-     * Ends the job's attempt at its committed epoch and begins the next.
+     * Ends the attempt of one copy, and begins the next at the newest committed epoch of either.
      *
      * @param group present exactly if {@code state} is RECOVERING
      * @param restart the entry for the job's history, if any
@@ -195,7 +205,9 @@ public sealed interface Change {
             JobStatus.@Nullable Restart restart) implements Change {
         @Override
         public void applyTo(Metadata metadata) {
-            metadata.putJob(metadata.getJob(jobId).beginAttempt(metadata.allocateAttempt(), this));
+            Job job = metadata.getJob(jobId);
+            metadata.putJob(
+                    job.adoptCommit(metadata.findNewestCopy(job)).beginAttempt(metadata.allocateAttempt(), this));
         }
     }
 

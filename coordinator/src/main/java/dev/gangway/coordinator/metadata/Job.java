@@ -11,13 +11,15 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one job.
+ * The replicated state of one job. With {@code replicas: 2}, each copy of the task group has such a record. Each copy has
+ * its own attempts and commits. {@link Metadata} keeps their definitions, fences and visible watermarks equal.
  *
  * <p>Every change of state but RECOVERING to RUNNING, which the first commit makes, begins a new attempt:
  *
@@ -28,16 +30,24 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * @param id increases in submission order
+ * @param firstCopyId the id that topics, shards and requests know the job by
  */
 public record Job(
         long id,
+        long firstCopyId,
         long submittedAtMs,
         JobDefinition definition,
         Attempt attempt,
         Progress progress,
         History history,
         Fence fence) {
-    private static final int MAX_RECENT_RESTARTS = 10;
+    /** The copy that is further ahead comes last. */
+    public static final Comparator<Job> COMMIT_ORDER = Comparator.comparing(
+                    (Job job) -> job.committed().epoch() > 0)
+            .thenComparingLong(job -> job.committed().watermark())
+            .thenComparingLong(Job::findEmittedWatermark);
+
+    public static final int MAX_RECENT_RESTARTS = 10;
 
     /**
      * The current attempt. Only that of a job that holds slots has tasks.
@@ -83,6 +93,7 @@ public record Job(
     static Job createJob(long id, JobDefinition definition, long timeMs) {
         return new Job(
                 id,
+                id,
                 timeMs,
                 definition,
                 new Attempt(0, RecordCounts.ZERO, JobState.WAITING_FOR_SLOTS, "", null, 0),
@@ -94,6 +105,26 @@ public record Job(
                         Watermarks.MIN),
                 new History(0, 0, List.of()),
                 Fence.NONE);
+    }
+
+    Job createSecondCopy(long copyId) {
+        Job copy = createJob(copyId, definition, submittedAtMs);
+        return new Job(copyId, id, submittedAtMs, definition, copy.attempt, progress, copy.history, fence);
+    }
+
+    /** 0 or 1. */
+    public int findCopyIndex() {
+        return id == firstCopyId ? 0 : 1;
+    }
+
+    /** The job's name, and which copy this is if it has two. */
+    public String describeCopy() {
+        return spec().name() + (spec().replicas() > 1 ? " copy=" + findCopyIndex() : "");
+    }
+
+    /** Both copies must read the same offsets, so the second starts from the commit in which the first records them. */
+    public boolean awaitsFirstCopy() {
+        return id != firstCopyId && committed().epoch() == 0;
     }
 
     public JobSpec spec() {
@@ -143,12 +174,42 @@ public record Job(
                 .toList();
     }
 
+    /** Takes over what the copies share. A copy that runs no tasks also follows the other's commits. */
+    Job followCopy(Job other) {
+        Job job = new Job(id, firstCopyId, submittedAtMs, other.definition, attempt, progress, history, other.fence)
+                .removeUnusedPositions();
+        return (state().holdsSlots() && !awaitsFirstCopy() ? job : job.adoptCommit(other))
+                .publishWatermark(other.progress.visibleWatermark());
+    }
+
+    /** The changelogs are shared, so either copy can start from the newer of their commits. */
+    Job adoptCommit(Job other) {
+        if (COMMIT_ORDER.compare(other, this) <= 0) {
+            return this;
+        }
+        CommittedEpoch newer = other.committed();
+        Progress adopted = new Progress(
+                new CommittedEpoch(
+                        newer.attempt(),
+                        Math.max(newer.epoch(), committed().epoch()),
+                        newer.watermark(),
+                        newer.checkpoints(),
+                        newer.emitPositions()),
+                progress.commitTimeMs(),
+                progress.visibleWatermark(),
+                other.progress.counts(),
+                other.progress.inputDeletedThroughMs());
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence);
+    }
+
     Job replaceFence(Fence newFence) {
-        return new Job(id, submittedAtMs, definition, attempt, progress, history, newFence).removeUnusedPositions();
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, history, newFence)
+                .removeUnusedPositions();
     }
 
     Job replaceDefinition(JobDefinition newDefinition) {
-        return new Job(id, submittedAtMs, newDefinition, attempt, progress, history, fence).removeUnusedPositions();
+        return new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, fence)
+                .removeUnusedPositions();
     }
 
     private Job removeUnusedPositions() {
@@ -160,6 +221,7 @@ public record Job(
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), old.checkpoints(), positions);
         return new Job(
                 id,
+                firstCopyId,
                 submittedAtMs,
                 definition,
                 attempt,
@@ -190,7 +252,7 @@ public record Job(
                 history.groupCount() + (change.group() == null ? 0 : 1),
                 history.restartCount() + (change.restart() == null ? 0 : 1),
                 List.copyOf(restarts.subList(Math.max(0, restarts.size() - MAX_RECENT_RESTARTS), restarts.size())));
-        return new Job(id, submittedAtMs, definition, next, progress, newHistory, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, next, progress, newHistory, fence);
     }
 
     /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
@@ -213,11 +275,12 @@ public record Job(
                 attempt.baseCounts().addCounts(change.counts()),
                 Math.max(progress.inputDeletedThroughMs(), change.inputDeletedThroughMs()));
         if (state() == JobState.RUNNING) {
-            return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
+            return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
         }
         Attempt running = new Attempt(
                 attempt.number(), attempt.baseCounts(), JobState.RUNNING, "", attempt.group(), attempt.groupAttempt());
-        return new Job(id, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()), fence);
+        return new Job(
+                id, firstCopyId, submittedAtMs, definition, running, newProgress, recordStall(change.timeMs()), fence);
     }
 
     Job withoutCheckpoints() {
@@ -238,7 +301,7 @@ public record Job(
         CommittedEpoch replaced =
                 new CommittedEpoch(old.attempt(), old.epoch(), old.watermark(), checkpoints, old.emitPositions());
         Progress newProgress = progress.replaceCommit(replaced, progress.visibleWatermark());
-        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
     /** The checkpoints stay for their end offsets and {@link InputLoss} prefixes, and pin all input. */
@@ -248,7 +311,7 @@ public record Job(
                 .toList();
         Progress newProgress = progress.replaceCommit(
                 new CommittedEpoch(0, 0, Watermarks.MIN, checkpoints, List.of()), progress.visibleWatermark());
-        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
     Job recordRestartPhases(RestartPhases phases) {
@@ -256,12 +319,12 @@ public record Job(
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);
         restarts.add(new JobStatus.Restart(last.timeMs(), last.node(), last.cause(), last.stallMs(), phases));
         History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
-        return new Job(id, submittedAtMs, definition, attempt, progress, newHistory, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
     }
 
     Job publishWatermark(long watermark) {
         Progress newProgress = progress.replaceCommit(committed(), Math.max(watermark, progress.visibleWatermark()));
-        return new Job(id, submittedAtMs, definition, attempt, newProgress, history, fence);
+        return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
     }
 
     private List<SourceCheckpoint> mergeCheckpoints(List<SourceCheckpoint> renewed) {

@@ -9,7 +9,7 @@ import java.util.List;
  */
 public record JobBackup(List<Job> jobs) {
     public static ByteBuffer encodeJobs(Metadata metadata) {
-        return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(metadata.getJobsAndFills().stream()
+        return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(metadata.getCopiesAndFills().stream()
                 .map(job -> job.state().hasEnded() ? job.withoutCheckpoints() : job)
                 .toList())));
     }

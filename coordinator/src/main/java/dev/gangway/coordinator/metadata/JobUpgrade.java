@@ -20,9 +20,11 @@ final class JobUpgrade {
                     .put("parentId", 0)
                     .put("rebuilt", false)
                     .putArray("removedStages");
+            ((ObjectNode) definition.get("spec")).put("replicas", 1);
             definition.get("stages").forEach(stage -> ((ObjectNode) stage).put("filling", false));
         }
         for (JsonNode job : record.path("jobs")) {
+            ((ObjectNode) job).set("firstCopyId", job.get("id"));
             ((ObjectNode) job).set("fence", MAPPER.valueToTree(Fence.NONE));
             ((ObjectNode) job.get("attempt")).<ObjectNode>without("baseEpoch").set("baseCounts", noCounts);
             ((ObjectNode) job.get("progress"))

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class Metadata {
         snapshot.logNodes().forEach(this::putLogNode);
         snapshot.shards().forEach(this::putShard);
         snapshot.topics().forEach(this::putTopic);
-        snapshot.jobs().forEach(this::putJob);
+        snapshot.jobs().forEach(job -> jobs.put(job.id(), job));
         snapshot.consumerGroups().forEach(group -> consumerGroups.put(group.name(), group));
         snapshot.groupMemberships().forEach(this::putGroupMembership);
         requests.restoreFrom(snapshot.requests());
@@ -160,21 +161,53 @@ public final class Metadata {
         return Collections.unmodifiableCollection(topics.values());
     }
 
-    /** The submitted jobs, in submission order. */
+    /** The submitted jobs, in submission order, each as its first copy. */
     public Collection<Job> getJobs() {
+        return getCopies().stream().filter(job -> job.findCopyIndex() == 0).toList();
+    }
+
+    /** Every copy of the submitted jobs. Each takes its own slots. */
+    public Collection<Job> getCopies() {
         return jobs.values().stream()
                 .filter(job -> job.definition().parentId() == 0)
                 .toList();
     }
 
-    /** Also the jobs that fill added stages. They run in their parents' slots. */
-    public Collection<Job> getJobsAndFills() {
+    /** The one or two copies of {@code job}, by index. */
+    public List<Job> listCopies(Job job) {
+        return jobs.values().stream()
+                .filter(copy -> copy.firstCopyId() == job.firstCopyId())
+                .toList();
+    }
+
+    public @Nullable Job findOtherCopy(Job job) {
+        return listCopies(job).stream()
+                .filter(copy -> copy.id() != job.id())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The copy whose commit the next attempt of either one starts from. */
+    public Job findNewestCopy(Job job) {
+        return Collections.max(listCopies(job), Job.COMMIT_ORDER);
+    }
+
+    /** The first copy of {@code job} that holds slots, if any does. */
+    public @Nullable Job findActiveCopy(Job job) {
+        return listCopies(job).stream()
+                .filter(copy -> copy.state().holdsSlots())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The copies, and the jobs that fill added stages. Those run in their parents' slots. */
+    public Collection<Job> getCopiesAndFills() {
         return Collections.unmodifiableCollection(jobs.values());
     }
 
-    public @Nullable Job findFill(long parentId) {
+    public @Nullable Job findFill(Job parent) {
         return jobs.values().stream()
-                .filter(job -> job.definition().parentId() == parentId)
+                .filter(job -> job.definition().parentId() == parent.firstCopyId())
                 .findFirst()
                 .orElse(null);
     }
@@ -240,8 +273,8 @@ public final class Metadata {
     /** Finds the most recently submitted job with this name. */
     public @Nullable Job findJob(String name) {
         Job newest = null;
-        for (Job job : jobs.values()) {
-            if (job.definition().parentId() == 0 && job.spec().name().equals(name)) {
+        for (Job job : getJobs()) {
+            if (job.spec().name().equals(name)) {
                 newest = job;
             }
         }
@@ -263,7 +296,7 @@ public final class Metadata {
     /** The slots that tasks hold on each worker that has any. */
     public Map<String, Integer> countUsedSlots() {
         Map<String, Integer> usedSlots = new TreeMap<>();
-        for (Job job : getJobs()) {
+        for (Job job : getCopies()) {
             TaskGroup group = job.findActiveGroup();
             if (group != null) {
                 group.countTasksByWorker().forEach((id, count) -> usedSlots.merge(id, count, Integer::sum));
@@ -356,12 +389,21 @@ public final class Metadata {
 
     void putJob(Job job) {
         jobs.put(job.id(), job);
+        Job other = findOtherCopy(job);
+        if (other != null) {
+            jobs.put(other.id(), other.followCopy(job));
+        }
         requests.handleJobChange(job);
         lastJobId = Math.max(lastJobId, job.id());
     }
 
+    /** Changes the copies at once, so that neither takes over the other's former commit. */
+    void replaceCopies(Job job, UnaryOperator<Job> replacement) {
+        listCopies(job).forEach(copy -> jobs.put(copy.id(), replacement.apply(copy)));
+    }
+
     void deleteJob(long jobId) {
-        jobs.remove(jobId);
+        jobs.values().removeIf(job -> job.id() == jobId || job.firstCopyId() == jobId);
         requests.handleJobDeletion(jobId);
         topologyVersion++;
     }

@@ -4,14 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.TaskGroup;
+import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +51,8 @@ public final class GroupPlanner {
 
     /**
      * Returns the new group of each job with a positive entry in {@code parallelisms}. A job with 0 releases its slots,
-     * and a job with no entry keeps them.
+     * and a job with no entry keeps them. Each copy counts as a job. The copies of one job share no worker, so a group can
+     * be smaller than its entry, or missing if it would be below its minimum.
      */
     public static Map<Long, TaskGroup> planGroups(
             Collection<WorkerSlots> workers, Collection<Job> jobs, Map<Long, Integer> parallelisms, Goal goal) {
@@ -71,15 +77,82 @@ public final class GroupPlanner {
         // A job that waited has no claim to its former slots, so the jobs that hold slots come first.
         drafts.stream().filter(draft -> draft.job().state().holdsSlots()).forEach(this::retainTasks);
         drafts.stream().filter(draft -> !draft.job().state().holdsSlots()).forEach(this::retainTasks);
-        drafts.forEach(draft -> draft.layout().addMissingTasks(draft.parallelism()));
-        Map<Long, TaskGroup> groups = new TreeMap<>();
+        Map<Long, Draft> draftsById = new HashMap<>();
+        drafts.forEach(draft -> draftsById.put(draft.job().id(), draft));
+        // The other jobs can use any slots that the copies leave.
+        drafts.sort(Comparator.comparingInt(draft -> -draft.job().spec().replicas()));
+        List<Draft> completeDrafts = new ArrayList<>();
         for (Draft draft : drafts) {
+            jobs.stream()
+                    .filter(other -> other.firstCopyId() == draft.job().firstCopyId()
+                            && other.id() != draft.job().id())
+                    .forEach(other -> separateCopies(draft, countTasks(other, parallelisms, draftsById)));
+            int parallelism = completeLayout(draft);
+            if (parallelism > 0) {
+                completeDrafts.add(new Draft(draft.job(), parallelism, draft.layout()));
+            }
+        }
+        Map<Long, TaskGroup> groups = new TreeMap<>();
+        for (Draft draft : completeDrafts) {
             if (goal == Goal.BALANCE) {
                 draft.layout().spreadPipelines();
             }
             groups.put(draft.job().id(), buildGroup(draft));
         }
         return groups;
+    }
+
+    /** Returns the parallelism that the available slots permit. */
+    private int completeLayout(Draft draft) {
+        JobSpec spec = draft.job().spec();
+        int slotCount = IntStream.range(0, workers.size())
+                .map(draft.layout()::countAvailableSlots)
+                .sum();
+        int possible = Math.min(draft.parallelism(), slotCount / spec.countStages());
+        int parallelism = possible < Math.min(draft.parallelism(), spec.minParallelism()) ? 0 : possible;
+        draft.layout().removeExcessTasks(parallelism);
+        draft.layout().addMissingTasks(parallelism);
+        return parallelism;
+    }
+
+    /** The tasks that {@code job} has so far in this placement, by worker index. */
+    private IntUnaryOperator countTasks(Job job, Map<Long, Integer> parallelisms, Map<Long, Draft> draftsById) {
+        Draft draft = draftsById.get(job.id());
+        if (draft != null) {
+            return draft.layout()::countTasks;
+        }
+        TaskGroup group = parallelisms.containsKey(job.id()) ? null : job.findActiveGroup();
+        Map<String, Integer> taskCounts = group == null ? Map.of() : group.countTasksByWorker();
+        return worker -> taskCounts.getOrDefault(workers.get(worker).id(), 0);
+    }
+
+    /** Limits a copy to its part of the workers, and to as few others without {@code otherTasks} as it needs. */
+    private void separateCopies(Draft draft, IntUnaryOperator otherTasks) {
+        TaskLayout layout = draft.layout();
+        JobSpec spec = draft.job().spec();
+        int copy = draft.job().findCopyIndex();
+        WorkerSplit split = new WorkerSplit(
+                workers,
+                worker -> layout.countAvailableSlots(worker) + otherTasks.applyAsInt(worker),
+                worker -> otherTasks.applyAsInt(worker) > 0
+                        ? 1 - copy
+                        : layout.countTasks(worker) > 0 ? copy : WorkerSplit.NO_COPY,
+                spec.parallelism() * spec.countStages());
+        IntPredicate preferred = worker ->
+                split.getCopyIndex(worker) == copy || (goal == Goal.FAST_RESTORE && layout.countTasks(worker) > 0);
+        List<Integer> candidates = IntStream.range(0, workers.size())
+                .boxed()
+                .sorted(Comparator.comparing((Integer worker) -> !preferred.test(worker))
+                        .thenComparing(worker -> layout.countTasks(worker) == 0))
+                .toList();
+        int missingSlots = draft.parallelism() * spec.countStages();
+        for (int worker : candidates) {
+            if (otherTasks.applyAsInt(worker) == 0 && (preferred.test(worker) || missingSlots > 0)) {
+                missingSlots -= layout.countAvailableSlots(worker);
+            } else {
+                layout.excludeWorker(worker);
+            }
+        }
     }
 
     private void reserveSlots(@Nullable TaskGroup group) {
@@ -95,7 +168,7 @@ public final class GroupPlanner {
 
     private void retainTasks(Draft draft) {
         TaskGroup previous = draft.job().attempt().group();
-        if (previous == null) {
+        if (previous == null || draft.job().awaitsFirstCopy()) {
             return;
         }
         List<Integer> stageIds = listStageIds(draft.job());
@@ -155,9 +228,15 @@ public final class GroupPlanner {
             int[] owners = goal == Goal.BALANCE || stateless
                     ? assigner.assignBalanced(previousStandbys)
                     : assigner.assignScattered(previousStandbys, restoreCounts);
+            // The other copy delivers the rows during a restore, so standbys would only cost memory and log reads.
             int[] standbys = stateless
                     ? new int[0]
-                    : standbyAssigner.assignStandbys(taskCounts, owners, List.of(previousStandbys, previousOwners));
+                    : draft.job().spec().replicas() > 1
+                            ? Arrays.stream(owners)
+                                    .map(owner -> KeyGroupAssigner.NO_OWNER)
+                                    .toArray()
+                            : standbyAssigner.assignStandbys(
+                                    taskCounts, owners, List.of(previousStandbys, previousOwners));
             stages.add(new TaskGroup.Stage(stageId, toList(taskCounts), toList(owners), toList(standbys)));
         }
         return new TaskGroup(draft.parallelism(), members, List.copyOf(stages));

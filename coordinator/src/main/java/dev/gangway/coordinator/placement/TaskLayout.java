@@ -2,6 +2,7 @@ package dev.gangway.coordinator.placement;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -26,6 +27,8 @@ final class TaskLayout {
     private final int[] hostTotals;
     private final int[] zoneIndexes;
     private final int[] zoneTotals;
+    /** The workers that get no further task. */
+    private final BitSet excludedWorkers = new BitSet();
 
     /**
      * Creates an empty layout.
@@ -56,6 +59,26 @@ final class TaskLayout {
     /** By stage. */
     int[] getTaskCounts(int worker, int loop) {
         return taskCounts[worker][loop];
+    }
+
+    int countTasks(int worker) {
+        return workerTotals[worker];
+    }
+
+    /** The worker's tasks in this layout, and its free slots. */
+    int countAvailableSlots(int worker) {
+        int freeSlots = excludedWorkers.get(worker) ? 0 : workers.get(worker).slotCount() - usedSlots[worker];
+        return workerTotals[worker] + Math.max(0, freeSlots);
+    }
+
+    /** Also removes the worker's tasks. */
+    void excludeWorker(int worker) {
+        excludedWorkers.set(worker);
+        for (int loop = 0; loop < taskCounts[worker].length; loop++) {
+            for (int stage = 0; stage < stageCount; stage++) {
+                addTasks(worker, loop, stage, -taskCounts[worker][loop][stage]);
+            }
+        }
     }
 
     void addTasks(int worker, int loop, int stage, int count) {
@@ -155,7 +178,8 @@ final class TaskLayout {
     private int findLeastLoadedWorker(int neededSlots) {
         int best = NONE;
         for (int worker = 0; worker < workers.size(); worker++) {
-            if (usedSlots[worker] + neededSlots <= workers.get(worker).slotCount()
+            if (!excludedWorkers.get(worker)
+                    && usedSlots[worker] + neededSlots <= workers.get(worker).slotCount()
                     && (best == NONE || compareTargets(worker, best, neededSlots) < 0)) {
                 best = worker;
             }

@@ -35,7 +35,7 @@ public final class Fills {
                     TopicKind.CHANGELOG,
                     definition.spec().maxParallelism(),
                     definition.changelogShardIds(),
-                    parent.id(),
+                    parent.firstCopyId(),
                     null);
             stages.add(new JobDefinition.Stage(
                     JobSpec.DEDUPLICATE_STAGE_ID,
@@ -56,7 +56,8 @@ public final class Fills {
         JobDefinition fill = new JobDefinition(
                 definition
                         .spec()
-                        .replaceStages(definition.spec().name() + " (fill)", deduplicate, List.copyOf(windows)),
+                        .replaceStages(definition.spec().name() + " (fill)", deduplicate, List.copyOf(windows))
+                        .replaceReplicas(1),
                 definition.inputTopicId(),
                 definition.inputPartitionCount(),
                 Deployment.NO_TOPIC,
@@ -65,15 +66,15 @@ public final class Fills {
                 definition.outputShardIds(),
                 definition.changelogShardIds(),
                 startMs,
-                parent.id(),
+                parent.firstCopyId(),
                 List.of(),
                 false);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
     }
 
     /** Does nothing if the job has no fill. */
-    public static void deleteFill(Transaction transaction, long parentId) {
-        Job fill = transaction.getMetadata().findFill(parentId);
+    public static void deleteFill(Transaction transaction, Job parent) {
+        Job fill = transaction.getMetadata().findFill(parent);
         if (fill != null) {
             transaction.addChange(new Change.DeleteJob(fill.id()));
             JobDefinition.Stage ids = fill.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
@@ -118,7 +119,7 @@ public final class Fills {
 
     /** The stages start empty instead, and emit only the windows that they see completely. */
     static void abandonFill(Transaction transaction, Job parent, long timeMs) {
-        deleteFill(transaction, parent.id());
+        deleteFill(transaction, parent);
         JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
         JobDefinition definition = parent.definition()
                 .replaceStages(stage ->
@@ -128,7 +129,8 @@ public final class Fills {
 
     /** The fill's tasks go where the parent has the same key groups. It keeps no standby copies. */
     static void restartFill(Transaction transaction, Job parent, Job fill) {
-        TaskGroup group = parent.findActiveGroup();
+        Job copy = transaction.getMetadata().findActiveCopy(parent);
+        TaskGroup group = copy == null ? null : copy.findActiveGroup();
         if (group == null) {
             transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.SUSPENDED, "", null, null));
             return;

@@ -40,18 +40,21 @@ public final class JobSwitches {
         }
     }
 
-    /** Restarts a job with tasks on the same members. */
+    /** Restarts each copy with tasks on the same members. */
     static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
         transaction.addChange(new Change.FenceJob(job.id(), pendingSwitch));
-        if (job.state().holdsSlots()) {
-            transaction.addChange(
-                    new Change.BeginAttempt(job.id(), JobState.RECOVERING, reason, job.findActiveGroup(), null));
+        for (Job copy : transaction.getMetadata().listCopies(job)) {
+            if (copy.state().holdsSlots()) {
+                transaction.addChange(
+                        new Change.BeginAttempt(copy.id(), JobState.RECOVERING, reason, copy.findActiveGroup(), null));
+            }
         }
     }
 
     /**
      * Ends the pending switch at the committed watermark. The caller then deploys or stops the job.
      *
+     * @param job its newest copy
      * @param reached false if writers of the previous definition may still be running
      */
     static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
@@ -63,10 +66,10 @@ public final class JobSwitches {
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
                         : new Change.FenceJob(job.id(), null));
         long watermark = job.committed().watermark();
-        Job fill = transaction.getMetadata().findFill(job.id());
+        Job fill = transaction.getMetadata().findFill(job);
         boolean filled = fill != null && Fills.hasReached(fill, watermark);
         if (filled) {
-            Fills.deleteFill(transaction, job.id());
+            Fills.deleteFill(transaction, job);
         }
         JobSpec.Source source = job.spec().source();
         JobSpec spec = job.spec()

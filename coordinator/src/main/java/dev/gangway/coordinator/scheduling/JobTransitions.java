@@ -19,32 +19,37 @@ public final class JobTransitions {
 
     private JobTransitions() {}
 
-    /** Begins an attempt with no tasks. A job that ends also loses its changelogs. */
+    /** Begins an attempt with no tasks in each copy. A job that ends also loses its changelogs. */
     public static void stopJob(Transaction transaction, Job job, JobState state, String reason) {
-        transaction.addChange(new Change.BeginAttempt(job.id(), state, reason, null, null));
+        transaction
+                .getMetadata()
+                .listCopies(job)
+                .forEach(copy -> transaction.addChange(new Change.BeginAttempt(copy.id(), state, reason, null, null)));
         if (state.hasEnded()) {
-            Fills.deleteFill(transaction, job.id());
+            Fills.deleteFill(transaction, job);
             job.listAllStages()
                     .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
             if (job.fence().pendingSwitch() != null) {
                 transaction.addChange(new Change.FenceJob(job.id(), null));
             }
-            removeEndedJobs(transaction, job.id());
+            removeEndedJobs(transaction, job.firstCopyId());
         }
     }
 
     /**
      * Makes a job that has not ended continue from its commit, and a stopped one stay stopped. The suspended attempt has
-     * no group, so workers drop the state that they have in memory.
+     * no group, so workers drop the state that they have in memory. A worker that does not hear of it may compute other rows
+     * from the lost data, so it is fenced.  The metadata may also have lost the newest fence.
      */
     public static void restartWithoutState(Transaction transaction, Job job, String cause) {
+        transaction.addChange(new Change.FenceJob(job.id(), job.fence().pendingSwitch()));
         if (job.needsSlots()) {
             stopJob(transaction, job, JobState.SUSPENDED, cause);
             stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, cause);
         } else {
             stopJob(transaction, job, job.state(), job.attempt().reason());
         }
-        Job fill = transaction.getMetadata().findFill(job.id());
+        Job fill = transaction.getMetadata().findFill(job);
         if (fill != null) {
             Fills.restartFill(transaction, transaction.getMetadata().getJob(job.id()), fill);
         }

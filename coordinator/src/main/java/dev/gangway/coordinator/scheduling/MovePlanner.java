@@ -20,6 +20,7 @@ import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * out the load after a recovery.
  *
  * <p>While all jobs run, it compares their placements with the balanced ones. The new owners of key groups preload them
- * while the old attempt runs on, and one command then restarts all affected jobs on their new placements.
+ * while the old attempt runs on, and one command then restarts all affected jobs on their new placements. Of a
+ * job with two copies it restarts only one, and only while the other is current.
  */
 public final class MovePlanner {
     private static final long CHECK_INTERVAL_MS = 250;
@@ -63,9 +65,12 @@ public final class MovePlanner {
     private long preloadStartMs;
     private @Nullable PlanInput plannedInput;
     private Map<Long, TaskGroup> plannedTargets = Map.of();
+    /** Copies that must leave a worker, and for which the workers outside the other copy do not suffice. */
+    private List<Long> displacedIds = List.of();
 
-    /** A job's placement and definition change only with {@code lastAttempt}. */
-    private record PlanInput(long lastAttempt, List<WorkerSlots> workers, Map<Long, Integer> allocation) {}
+    /** A job's placement changes only with {@code lastAttempt}. */
+    private record PlanInput(
+            long lastAttempt, List<JobSpec> specs, List<WorkerSlots> workers, Map<Long, Integer> allocation) {}
 
     public MovePlanner(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -118,7 +123,7 @@ public final class MovePlanner {
         movesByJobId.forEach((jobId, move) -> move.advancePreloads(
                 membership.getWorkers(), store.getCommitted().getJob(jobId)));
         Metadata metadata = store.getProposed();
-        List<Job> runningJobs = metadata.getJobs().stream()
+        List<Job> runningJobs = metadata.getCopies().stream()
                 .filter(job -> job.state().holdsSlots())
                 .toList();
         if (membership.isIncomplete()
@@ -128,20 +133,30 @@ public final class MovePlanner {
         }
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
         Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
-        if (allocation.entrySet().stream()
-                .anyMatch(entry -> (entry.getValue() > 0)
-                        != metadata.getJob(entry.getKey()).state().holdsSlots())) {
+        if (metadata.getJobs().stream()
+                .anyMatch(job ->
+                        metadata.listCopies(job).stream().anyMatch(copy -> allocation.getOrDefault(copy.id(), 0) > 0)
+                                != (metadata.findActiveCopy(job) != null))) {
             // The scheduler is about to start or stop a job.
             return;
         }
-        Map<Long, TaskGroup> targets =
-                findTargets(metadata, new PlanInput(metadata.getLastAttempt(), workers, allocation));
+        Map<Long, TaskGroup> targets = findTargets(
+                metadata,
+                new PlanInput(
+                        metadata.getLastAttempt(),
+                        runningJobs.stream().map(Job::spec).toList(),
+                        workers,
+                        allocation));
+        if (stopDisplacedCopy(workers)) {
+            return;
+        }
         Map<Long, TaskGroup> currentTargets = new TreeMap<>();
         movesByJobId.forEach((jobId, move) -> currentTargets.put(jobId, move.getTarget()));
         if (!targets.equals(currentTargets)) {
             replaceMoves(targets, workers);
         }
-        if (movesByJobId.values().stream().allMatch(PlannedMove::isPreloaded)
+        if ((movesByJobId.values().stream().allMatch(PlannedMove::isPreloaded)
+                        && movesByJobId.keySet().stream().allMatch(this::mayInterruptCopy))
                 || clock.getTimeMs() - preloadStartMs >= PRELOAD_TIMEOUT_MS) {
             switchPlacements(workers);
         }
@@ -157,22 +172,93 @@ public final class MovePlanner {
                 balancedAttempts.clear();
             }
             plannedInput = input;
-            Map<Long, Integer> movable = new TreeMap<>(input.allocation());
-            movable.keySet().removeIf(jobId -> isSettled(metadata.getJob(jobId), input));
-            plannedTargets =
-                    GroupPlanner.planGroups(input.workers(), metadata.getJobs(), movable, GroupPlanner.Goal.BALANCE);
-            plannedTargets
-                    .entrySet()
-                    .removeIf(entry -> entry.getValue()
-                            .hasSamePlacement(requireNonNull(
-                                    metadata.getJob(entry.getKey()).findActiveGroup())));
+            // The copy on a drained or slow worker moves first.
+            int firstIndex = metadata.getCopies().stream()
+                    .filter(copy -> copy.spec().replicas() > 1 && mustMove(copy, input.workers()))
+                    .mapToInt(Job::findCopyIndex)
+                    .findFirst()
+                    .orElse(0);
+            plannedTargets = planTargets(metadata, input, firstIndex);
+            if (plannedTargets.isEmpty()
+                    && displacedIds.isEmpty()
+                    && metadata.getCopies().size() > metadata.getJobs().size()) {
+                plannedTargets = planTargets(metadata, input, 1 - firstIndex);
+            }
             balancedAttempts.clear();
             input.allocation().keySet().stream()
-                    .filter(jobId -> !plannedTargets.containsKey(jobId))
-                    .forEach(jobId -> balancedAttempts.add(
-                            metadata.getJob(jobId).attempt().number()));
+                    .map(metadata::getJob)
+                    .filter(job -> job.spec().replicas() == 1 && !plannedTargets.containsKey(job.id()))
+                    .forEach(job -> balancedAttempts.add(job.attempt().number()));
         }
         return plannedTargets;
+    }
+
+    /** Of a job with two copies, only the one with {@code copyIndex} moves. */
+    private Map<Long, TaskGroup> planTargets(Metadata metadata, PlanInput input, int copyIndex) {
+        Map<Long, Integer> movable = new TreeMap<>(input.allocation());
+        movable.keySet().removeIf(jobId -> {
+            Job job = metadata.getJob(jobId);
+            return !job.state().holdsSlots()
+                    || isSettled(job, input)
+                    || (job.spec().replicas() > 1 && job.findCopyIndex() != copyIndex);
+        });
+        Map<Long, TaskGroup> targets =
+                GroupPlanner.planGroups(input.workers(), metadata.getCopies(), movable, GroupPlanner.Goal.BALANCE);
+        displacedIds = movable.keySet().stream()
+                .filter(jobId -> !targets.containsKey(jobId))
+                .toList();
+        if (!displacedIds.isEmpty()) {
+            // The targets may use its slots.
+            return Map.of();
+        }
+        targets.entrySet()
+                .removeIf(entry -> entry.getValue()
+                        .hasSamePlacement(
+                                requireNonNull(metadata.getJob(entry.getKey()).findActiveGroup())));
+        return targets;
+    }
+
+    private static boolean mustMove(Job job, List<WorkerSlots> workers) {
+        TaskGroup group = job.findActiveGroup();
+        return group != null && findUnusableWorker(group, workers) != null;
+    }
+
+    /** Returns whether it has made such a copy wait for slots. */
+    private boolean stopDisplacedCopy(List<WorkerSlots> workers) {
+        for (long jobId : displacedIds) {
+            Job job = store.getProposed().getJob(jobId);
+            Job other = store.getProposed().findOtherCopy(job);
+            if (other != null && other.state().holdsSlots() && mayInterruptCopy(jobId)) {
+                Scheduler.Trigger trigger = describeMove(requireNonNull(job.findActiveGroup()), 0, workers);
+                store.proposeChanges(List.of(Scheduler.buildAttempt(job, null, trigger, clock.getWallClockMs())));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** False while the job's other copy has tasks, but has not caught up. */
+    private boolean mayInterruptCopy(long jobId) {
+        Job job = store.getProposed().getJob(jobId);
+        Job other = store.getProposed().findOtherCopy(job);
+        Execution execution = other == null ? null : executor.findExecution(other);
+        return other == null
+                || execution == null
+                || (execution.getAgeMs() >= GROW_DELAY_MS && CopyLags.isCurrent(other, job));
+    }
+
+    /** Whether a copy of the job is yet to be moved to another parallelism. */
+    public boolean isRescaling(Job job) {
+        boolean settled = plannedInput != null
+                && plannedInput.lastAttempt() == store.getProposed().getLastAttempt()
+                && plannedInput.specs().contains(job.spec())
+                && plannedTargets.isEmpty();
+        return job.spec().replicas() > 1
+                && !settled
+                && store.getCommitted().listCopies(job).stream()
+                        .map(Job::findActiveGroup)
+                        .anyMatch(group -> group != null
+                                && group.parallelism() != job.spec().parallelism());
     }
 
     /** Such a job stays where it is, so that the failure of another job's worker does not restart it. */
@@ -228,20 +314,21 @@ public final class MovePlanner {
         List<Change> changes = new ArrayList<>();
         movesByJobId.forEach((jobId, move) -> {
             Job job = store.getProposed().getJob(jobId);
-            Scheduler.Trigger trigger = describeMove(requireNonNull(job.findActiveGroup()), move.getTarget(), workers);
+            Scheduler.Trigger trigger = describeMove(
+                    requireNonNull(job.findActiveGroup()), move.getTarget().parallelism(), workers);
             changes.add(Scheduler.buildAttempt(job, move.getTarget(), trigger, clock.getWallClockMs()));
         });
         store.proposeChanges(changes);
     }
 
-    private Scheduler.Trigger describeMove(TaskGroup current, TaskGroup target, List<WorkerSlots> workers) {
+    private Scheduler.Trigger describeMove(TaskGroup current, int parallelism, List<WorkerSlots> workers) {
         String workerId = findUnusableWorker(current, workers);
         String cause;
         if (workerId != null) {
             Exclusions.Exclusion exclusion = membership.getExclusions().findExclusion(workerId);
             cause = "worker " + workerId + " " + (exclusion == null ? "is drained" : exclusion.cause());
-        } else if (target.parallelism() != current.parallelism()) {
-            cause = "parallelism from " + current.parallelism() + " to " + target.parallelism();
+        } else if (parallelism != current.parallelism()) {
+            cause = "parallelism from " + current.parallelism() + " to " + parallelism;
         } else {
             cause = "balancing the load";
         }
@@ -269,7 +356,7 @@ public final class MovePlanner {
 
     /** A former leader may have left preloads on the members of a group. */
     private void endOrphanedPreloads() {
-        store.getCommitted().getJobs().stream()
+        store.getCommitted().getCopies().stream()
                 .filter(job -> !isMoving(job))
                 .forEach(job -> endPreloads(job, session -> true));
     }

@@ -22,6 +22,7 @@ import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,8 @@ public final class Scheduler {
     private static final long CHECK_INTERVAL_MS = 100;
     /** Workers tend to return together, so a waiting job takes a smaller group only when no more have joined. */
     private static final long SETTLE_MS = 1_000;
+    /** One copy retries a fatal failure at this interval. If the job is the cause, the other copy fails meanwhile. */
+    private static final long FATAL_RETRY_MS = 10_000;
 
     /**
      * Why a job gets a new attempt.
@@ -49,6 +52,7 @@ public final class Scheduler {
     private final Membership membership;
     private final JobExecutor executor;
     private final WorkerPool pool;
+    private final CopyLags copyLags;
 
     public Scheduler(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -56,13 +60,16 @@ public final class Scheduler {
         this.membership = membership;
         this.executor = executor;
         pool = new WorkerPool(membership);
+        copyLags = new CopyLags(clock);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
 
-    /** Adds the next attempt of a job that needs slots, and shrinks the later jobs whose slots it takes. */
+    /** Adds the next attempt of each copy of a job, and shrinks the later jobs whose slots it takes. */
     public void deployJob(Transaction transaction, long jobId, Trigger trigger) {
         Metadata metadata = transaction.getMetadata();
-        reassignSlots(metadata, pool.listUsableWorkers(metadata), Map.of(jobId, trigger), GroupPlanner.Goal.BALANCE)
+        Map<Long, Trigger> triggers = new TreeMap<>();
+        metadata.listCopies(metadata.getJob(jobId)).forEach(copy -> triggers.put(copy.id(), trigger));
+        buildAttempts(metadata, planSlots(metadata, triggers, GroupPlanner.Goal.BALANCE), triggers)
                 .forEach(transaction::addChange);
     }
 
@@ -73,10 +80,10 @@ public final class Scheduler {
         Metadata metadata = store.getProposed();
         Map<Long, Trigger> triggers = new TreeMap<>();
         List<Job> waitingJobs = new ArrayList<>();
-        for (Job job : metadata.getJobs()) {
-            AttemptFailure failure = findFailure(job);
-            if (failure != null) {
-                triggers.put(job.id(), new Trigger(failure.nodeId(), failure.cause(), true));
+        for (Job job : metadata.getCopies()) {
+            Trigger trigger = findRestartTrigger(job);
+            if (trigger != null) {
+                triggers.put(job.id(), trigger);
             } else if (job.state() == JobState.WAITING_FOR_SLOTS) {
                 waitingJobs.add(job);
             }
@@ -86,8 +93,8 @@ public final class Scheduler {
                 || !membership.getWitnesses().isConfirmed()) {
             return;
         }
-        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
-        Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
+        Map<Long, Integer> allocation =
+                WorkerPool.allocateSlots(metadata, pool.listUsableWorkers(metadata), triggers.keySet());
         for (Job job : waitingJobs) {
             int parallelism = allocation.getOrDefault(job.id(), 0);
             if (parallelism == job.spec().parallelism()
@@ -95,11 +102,35 @@ public final class Scheduler {
                 triggers.put(job.id(), new Trigger(null, "slots became available", false));
             }
         }
+        // A second copy that cannot start yet must not keep the first from its workers.
+        metadata.getCopies().stream()
+                .filter(copy ->
+                        copy.awaitsFirstCopy() && copy.state().holdsSlots() && triggers.containsKey(copy.firstCopyId()))
+                .forEach(copy -> triggers.putIfAbsent(copy.id(), new Trigger(null, "the first copy restarts", false)));
+        Map<Long, Optional<TaskGroup>> groups =
+                triggers.isEmpty() ? new TreeMap<>() : planSlots(metadata, triggers, GroupPlanner.Goal.FAST_RESTORE);
+        groups.forEach((jobId, group) ->
+                allocation.put(jobId, group.map(TaskGroup::parallelism).orElse(0)));
+        groups.entrySet()
+                .removeIf(entry -> entry.getValue().isEmpty()
+                        && !metadata.getJob(entry.getKey()).state().holdsSlots());
         if (withdrawShrunkSubmission(allocation, triggers)) {
             scheduleJobs();
-        } else if (!triggers.isEmpty()) {
-            store.proposeChanges(reassignSlots(metadata, workers, triggers, GroupPlanner.Goal.FAST_RESTORE));
+        } else if (!groups.isEmpty()) {
+            store.proposeChanges(buildAttempts(metadata, groups, triggers));
         }
+    }
+
+    private @Nullable Trigger findRestartTrigger(Job job) {
+        Execution execution = executor.findExecution(job);
+        AttemptFailure failure = execution == null ? null : execution.getFailure();
+        if (execution == null || failure == null) {
+            String cause = copyLags.checkLag(job, store.getProposed().findOtherCopy(job));
+            return cause == null ? null : new Trigger(null, cause, true);
+        }
+        return failure.fatal() && execution.getAgeMs() < FATAL_RETRY_MS
+                ? null
+                : new Trigger(failure.nodeId(), failure.cause(), true);
     }
 
     /** Withdraws the newest submission that would get fewer than all of its slots. Returns whether there was one. */
@@ -107,8 +138,10 @@ public final class Scheduler {
         Metadata metadata = store.getProposed();
         Submission shrunk = null;
         for (Submission submission : metadata.getRequests().listSubmissions()) {
-            int parallelism = metadata.getJob(submission.jobId()).spec().parallelism();
-            shrunk = allocation.getOrDefault(submission.jobId(), parallelism) < parallelism ? submission : shrunk;
+            for (Job copy : metadata.listCopies(metadata.getJob(submission.jobId()))) {
+                int parallelism = copy.spec().parallelism();
+                shrunk = allocation.getOrDefault(copy.id(), parallelism) < parallelism ? submission : shrunk;
+            }
         }
         if (shrunk == null) {
             return false;
@@ -145,10 +178,10 @@ public final class Scheduler {
 
     private void stopCompletedJobs() {
         for (Job job : List.copyOf(store.getProposed().getJobs())) {
-            AttemptFailure failure = findFailure(job);
+            AttemptFailure failure = findFatalFailure(job);
             if (!job.state().hasEnded() && job.progress().visibleWatermark() == Watermarks.MAX) {
                 stopJob(job, JobState.FINISHED, "all input is processed");
-            } else if (failure != null && failure.fatal()) {
+            } else if (failure != null) {
                 Submission submission = store.getProposed().getRequests().findSubmission(job.id());
                 if (submission == null) {
                     stopJob(job, JobState.FAILED, failure.cause());
@@ -170,25 +203,52 @@ public final class Scheduler {
         store.proposeChanges(transaction.getChanges());
     }
 
-    private @Nullable AttemptFailure findFailure(Job job) {
-        Execution execution = executor.findExecution(job);
-        return execution == null ? null : execution.getFailure();
+    /** A job fails only if every copy with tasks has failed in a way that a restart does not cure. */
+    private @Nullable AttemptFailure findFatalFailure(Job job) {
+        AttemptFailure failure = null;
+        for (Job copy : store.getProposed().listCopies(job)) {
+            if (copy.state().holdsSlots() && !copy.awaitsFirstCopy()) {
+                Execution execution = executor.findExecution(copy);
+                failure = execution == null ? null : execution.getFailure();
+                if (failure == null || !failure.fatal()) {
+                    return null;
+                }
+            }
+        }
+        return failure;
     }
 
-    private List<Change> reassignSlots(
-            Metadata metadata, List<WorkerSlots> workers, Map<Long, Trigger> triggers, GroupPlanner.Goal goal) {
-        long decisionMs = clock.getWallClockMs();
-        Map<Long, Integer> parallelisms = WorkerPool.allocateSlots(metadata, workers);
+    /** Returns the next group of each job that has a trigger or must shrink, by id; empty if the job must wait. */
+    private Map<Long, Optional<TaskGroup>> planSlots(
+            Metadata metadata, Map<Long, Trigger> triggers, GroupPlanner.Goal goal) {
+        List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
+        Map<Long, Integer> parallelisms = WorkerPool.allocateSlots(metadata, workers, triggers.keySet());
         parallelisms.entrySet().removeIf(entry -> {
-            TaskGroup group = metadata.getJob(entry.getKey()).findActiveGroup();
-            return !triggers.containsKey(entry.getKey()) && (group == null || group.parallelism() <= entry.getValue());
+            Job job = metadata.getJob(entry.getKey());
+            TaskGroup group = job.findActiveGroup();
+            // A copy that an update has made too large waits for its planned move.
+            return !triggers.containsKey(job.id())
+                    && (group == null
+                            || Math.min(
+                                            group.parallelism(),
+                                            job.spec().replicas() > 1
+                                                    ? job.spec().parallelism()
+                                                    : Integer.MAX_VALUE)
+                                    <= entry.getValue());
         });
-        Map<Long, TaskGroup> groups = GroupPlanner.planGroups(workers, metadata.getJobs(), parallelisms, goal);
+        Map<Long, TaskGroup> planned = GroupPlanner.planGroups(workers, metadata.getCopies(), parallelisms, goal);
+        Map<Long, Optional<TaskGroup>> groups = new TreeMap<>();
+        parallelisms.keySet().forEach(jobId -> groups.put(jobId, Optional.ofNullable(planned.get(jobId))));
+        return groups;
+    }
+
+    private List<Change> buildAttempts(
+            Metadata metadata, Map<Long, Optional<TaskGroup>> groups, Map<Long, Trigger> triggers) {
         List<Change> changes = new ArrayList<>();
-        for (long jobId : parallelisms.keySet()) {
+        groups.forEach((jobId, group) -> {
             Trigger trigger = triggers.getOrDefault(jobId, new Trigger(null, "another job needs its slots", true));
-            changes.add(buildAttempt(metadata.getJob(jobId), groups.get(jobId), trigger, decisionMs));
-        }
+            changes.add(buildAttempt(metadata.getJob(jobId), group.orElse(null), trigger, clock.getWallClockMs()));
+        });
         return changes;
     }
 
@@ -196,7 +256,7 @@ public final class Scheduler {
     static Change buildAttempt(Job job, @Nullable TaskGroup group, Trigger trigger, long timeMs) {
         LOG.info(
                 "Job {} gets parallelism={}: {}",
-                job.spec().name(),
+                job.describeCopy(),
                 group == null ? 0 : group.parallelism(),
                 trigger.cause());
         return new Change.BeginAttempt(

@@ -30,7 +30,7 @@ public final class SpareWarmer {
     public void start(LeaderClock clock) {
         clock.schedulePeriodicTask(
                 INTERVAL_MS,
-                () -> store.getCommitted().getJobs().stream()
+                () -> store.getCommitted().getCopies().stream()
                         .filter(job -> job.state() == JobState.RUNNING)
                         .map(executor::findExecution)
                         .filter(Objects::nonNull)

@@ -30,7 +30,8 @@ final class StaleAttempts {
             }
             HeldAttempt held = requireNonNull(heldAttempts.get(attempt));
             Job job = findJob(metadata, attempt, held);
-            if (job != null && job.state() == JobState.WAITING_FOR_SLOTS) {
+            // The state of a waiting copy gets outdated while the other copy runs.
+            if (job != null && job.state() == JobState.WAITING_FOR_SLOTS && metadata.findActiveCopy(job) == null) {
                 if (!held.stopped()) {
                     heldAttempts.put(attempt, new HeldAttempt(job.id(), true));
                     session.sendMessage(new CoordinatorMessage.Abort(attempt, true));
@@ -46,7 +47,7 @@ final class StaleAttempts {
         if (held.jobId() != WorkerSession.UNKNOWN_JOB) {
             return metadata.findJob(held.jobId());
         }
-        return metadata.getJobsAndFills().stream()
+        return metadata.getCopiesAndFills().stream()
                 .filter(job -> job.attempt().groupAttempt() == attempt)
                 .findFirst()
                 .orElse(null);

@@ -16,6 +16,7 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,11 @@ public final class SwitchSupervisor {
         proposeStep(jobId, this::superviseFill);
     }
 
+    /** {@code decision} gets the newest copy, since its commit is where the next attempts start. */
     private void proposeStep(long jobId, Function<Job, @Nullable Consumer<Transaction>> decision) {
         Job job = store.getProposed().findJob(jobId);
-        Consumer<Transaction> step = job == null ? null : decision.apply(job);
+        Consumer<Transaction> step =
+                job == null ? null : decision.apply(store.getProposed().findNewestCopy(job));
         if (step != null) {
             Transaction transaction = store.beginTransaction();
             step.accept(transaction);
@@ -110,14 +113,15 @@ public final class SwitchSupervisor {
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
         boolean committed = endWatermark != null && job.committed().watermark() >= endWatermark;
+        boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
             boolean reached = committed && job.committed().emitPositions().isEmpty();
-            return reached || timedOut || !job.state().holdsSlots()
+            return reached || timedOut || !running
                     ? transaction -> stopJob(transaction, job, stopState, reached)
                     : null;
         }
-        boolean running = job.state().holdsSlots();
+
         if (job.state() != JobState.FAILED
                 && (!committed
                         || (running && !timedOut && hasUnfinishedStage(job))
@@ -146,7 +150,7 @@ public final class SwitchSupervisor {
 
     /** Whether a removed stage still owes rows, or a fill is about to catch up. */
     private boolean hasUnfinishedStage(Job job) {
-        Job fill = store.getProposed().findFill(job.id());
+        Job fill = store.getProposed().findFill(job);
         long watermark = job.committed().watermark();
         return job.committed().emitPositions().stream()
                         .anyMatch(position -> job.definition().findStage(position.stageId()) == null)
@@ -165,11 +169,13 @@ public final class SwitchSupervisor {
     }
 
     private @Nullable Consumer<Transaction> superviseFill(Job job) {
-        Job fill = store.getProposed().findFill(job.id());
+        Job fill = store.getProposed().findFill(job);
         long nowMs = clock.getWallClockMs();
-        boolean steady = job.state() == JobState.RUNNING && job.fence().pendingSwitch() == null;
+        List<Job> copies = store.getProposed().listCopies(job);
+        boolean steady = copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
+                && job.fence().pendingSwitch() == null;
         if (fill == null) {
-            boolean due = job.state().holdsSlots()
+            boolean due = store.getProposed().findActiveCopy(job) != null
                     && job.fence().pendingSwitch() == null
                     && !job.definition().listFillingStages().isEmpty();
             return !due
@@ -179,7 +185,7 @@ public final class SwitchSupervisor {
                         Fills.restartFill(
                                 transaction,
                                 job,
-                                requireNonNull(transaction.getMetadata().findFill(job.id())));
+                                requireNonNull(transaction.getMetadata().findFill(job)));
                     };
         }
         Execution execution = executor.findExecution(fill);
@@ -190,7 +196,9 @@ public final class SwitchSupervisor {
                     job.spec().name(),
                     failure.cause());
             return transaction -> Fills.abandonFill(transaction, job, nowMs);
-        } else if (fill.attempt().number() < job.attempt().number()
+        } else if (copies.stream()
+                        .anyMatch(
+                                copy -> fill.attempt().number() < copy.attempt().number())
                 || (execution != null && failure != null && execution.getAgeMs() >= FILL_RESTART_DELAY_MS)) {
             return transaction -> Fills.restartFill(transaction, job, fill);
         } else if (!Fills.hasStarted(fill) && fill.committed().epoch() > 0) {

@@ -82,20 +82,30 @@ public final class WorkerPool {
     }
 
     static Map<Long, Integer> allocateSlots(Metadata metadata, List<WorkerSlots> workers) {
+        return allocateSlots(metadata, workers, Set.of());
+    }
+
+    /** While one copy is among {@code restartingIds}, the other keeps its slots, also on workers that it is to leave. */
+    static Map<Long, Integer> allocateSlots(Metadata metadata, List<WorkerSlots> workers, Set<Long> restartingIds) {
         Map<String, Long> incarnations =
                 workers.stream().collect(Collectors.toMap(WorkerSlots::id, WorkerSlots::incarnation));
         Map<Long, Integer> intactParallelisms = new TreeMap<>();
-        for (Job job : metadata.getJobs()) {
+        for (Job job : metadata.getCopies()) {
             TaskGroup group = job.findActiveGroup();
+            Job other = metadata.findOtherCopy(job);
+            boolean oneCopyRestarts =
+                    other != null && restartingIds.contains(other.id()) != restartingIds.contains(job.id());
             if (group != null
-                    && group.members().stream()
-                            .allMatch(member ->
-                                    Objects.equals(incarnations.get(member.workerId()), member.incarnation()))) {
+                    && (oneCopyRestarts
+                            ? !restartingIds.contains(job.id())
+                            : group.members().stream()
+                                    .allMatch(member -> Objects.equals(
+                                            incarnations.get(member.workerId()), member.incarnation())))) {
                 intactParallelisms.put(
                         job.id(), Math.min(group.parallelism(), job.spec().parallelism()));
             }
         }
-        return SlotAllocator.allocateSlots(metadata.getJobs(), WorkerSlots.countSlots(workers), intactParallelisms);
+        return SlotAllocator.allocateSlots(metadata.getCopies(), WorkerSlots.countSlots(workers), intactParallelisms);
     }
 
     private static boolean runsSameJobs(Map<Long, Integer> allocation, Map<Long, Integer> best) {

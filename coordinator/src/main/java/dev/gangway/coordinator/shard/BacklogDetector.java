@@ -37,7 +37,7 @@ final class BacklogDetector {
 
     private void sampleWatermarks() {
         Map<Long, Long> watermarks = new HashMap<>();
-        for (Job job : store.getCommitted().getJobs()) {
+        for (Job job : store.getCommitted().getCopies()) {
             if (job.state().holdsSlots()) {
                 long watermark = job.committed().watermark();
                 watermarks.put(job.id(), watermark);

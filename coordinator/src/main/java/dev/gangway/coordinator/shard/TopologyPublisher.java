@@ -72,7 +72,7 @@ public final class TopologyPublisher {
                 .map(job -> job.fence().toJobFence(job.id()))
                 .toList();
         List<RetentionPin> pins = new ArrayList<>();
-        for (Job job : store.getCommitted().getJobsAndFills()) {
+        for (Job job : store.getCommitted().getCopiesAndFills()) {
             pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();

@@ -80,11 +80,27 @@ function renderRestarts(job) {
     createTable(['Time', 'Node', 'Stall', 'Cause'], rows));
 }
 
+function renderCopies(job) {
+  const rows = job.copies.map(copy => [
+    String(copy.index),
+    createText(copy.current ? 'good' : 'warning',
+      copy.state === 'RUNNING' && !copy.current ? 'CATCHING UP' : copy.state.replaceAll('_', ' ')),
+    `${copy.running_tasks} on ${copy.workers.length} workers`,
+    String(copy.restart_count),
+    copy.reason,
+  ]);
+  document.getElementById('copies').hidden = rows.length < 2;
+  replaceContent('copies',
+    createHeading('Copies', 'the first append of a row wins'),
+    createTable(['Copy', 'State', 'Tasks', 'Restarts', 'Reason'], rows));
+}
+
 function renderJob(job, model) {
   replaceContent('tiles', ...createTiles(job));
   replaceContent('stage-summary', describeStages(job.metrics));
   replaceContent('stages', createStageGraph(job, (job.metrics && model.samples.at(-1)?.rows_per_second) ?? {}));
   replaceContent('charts', ...CHARTS.map(chart => createChart(chart, model.samples, job.recent_restarts, model.time_ms)));
+  renderCopies(job);
   renderRestarts(job);
 }
 

@@ -142,6 +142,8 @@ final class StatusFixtures {
                         "worker-17",
                         4L,
                         new WatermarkHold(WatermarkHold.BACKLOG, 1_800_000_000_050L, 4L)),
-                metrics);
+                metrics,
+                List.of(new JobStatus.Copy(
+                        0, JobState.RUNNING, "", true, 1_800_000_000_000L, 576, 144, List.of("worker-0"), 1)));
     }
 }

@@ -51,6 +51,7 @@ class GroupPlannerTest {
                 new JobDefinition(spec, 1, 7, 2, stages, 2, List.of(), List.of(), 0, 0, List.of(), false);
         Job job = new Job(
                 1,
+                1,
                 0,
                 definition,
                 new Job.Attempt(1, RecordCounts.ZERO, JobState.RUNNING, "", previous, 1),

@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job.
+ * One job. With two copies, {@code state}, {@code parallelism}, {@code stages} and {@code metrics} are those of a copy that
+ * delivers the rows. The tasks, workers and restarts are those of both.
  *
  * @param reason why the job is in {@code state}; empty if it runs at its full parallelism
  * @param attempt 1 for the job's first task group, and one more for each restart
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param coverage the outputs whose rows are, or will be, missing or incomplete
  * @param recentRestarts oldest first
  * @param metrics null unless the job has tasks
+ * @param copies as many as {@code replicas}
  */
 public record JobStatus(
         String name,
@@ -38,7 +40,24 @@ public record JobStatus(
         long restartCount,
         List<Restart> recentRestarts,
         @Nullable WatermarkHolder watermarkHolder,
-        @Nullable JobMetrics metrics) {
+        @Nullable JobMetrics metrics,
+        List<Copy> copies) {
+    /**
+     * One copy of the task group.
+     *
+     * @param current whether it runs, and is not behind the other copy
+     * @param emittedWatermark every row up to it is known to this copy as durable
+     */
+    public record Copy(
+            int index,
+            JobState state,
+            String reason,
+            boolean current,
+            long emittedWatermark,
+            int runningTasks,
+            int parallelism,
+            List<String> workers,
+            long restartCount) {}
 
     /**
      * A limit of the rows of a job, or of one of its stages.

@@ -106,6 +106,7 @@ public final class JobFileParser {
                 "parallelism",
                 "min_parallelism",
                 "max_parallelism",
+                "replicas",
                 "source",
                 "deduplicate",
                 "windows",
@@ -131,7 +132,8 @@ public final class JobFileParser {
                         .map(field -> readOutput(
                                 field.readSection("output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES), retentions))
                         .orElse(name + "-exceptions"),
-                List.copyOf(retentions));
+                List.copyOf(retentions),
+                job.findField("replicas").map(YamlField::readInteger).orElse(1));
     }
 
     private static JobSpec.Source readSource(YamlField field, Path file) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Window#stageId()}.
  *
  * @param maxParallelism the number of key groups, and of partitions of each output topic
+ * @param replicas the number of copies of the task group
  */
 public record JobSpec(
         String name,
@@ -22,8 +23,10 @@ public record JobSpec(
         @Nullable Deduplicate deduplicate,
         List<Window> windows,
         String exceptionsTopic,
-        List<OutputRetention> outputRetentions) {
+        List<OutputRetention> outputRetentions,
+        Integer replicas) {
     public static final int DEDUPLICATE_STAGE_ID = 0;
+    public static final int MAX_REPLICAS = 2;
     public static final int MAX_STAGE_ID = 254;
 
     /** The stage of the exception rows. Its key groups have the owners of the job's first keyed stage. */
@@ -34,11 +37,12 @@ public record JobSpec(
     public static final long MAX_DURATION_MS = 3650 * 86_400_000L;
 
     public JobSpec {
-        // A request of an earlier client omits the field.
+        // A request of an earlier client omits these fields.
         outputRetentions = Objects.requireNonNullElse(outputRetentions, List.of());
+        replicas = Objects.requireNonNullElse(replicas, 1);
     }
 
-    /** Leaves the retention of the output topics at its default. */
+    /** Leaves the retention of the output topics at its default, and has one copy. */
     public JobSpec(
             String name,
             int parallelism,
@@ -57,7 +61,8 @@ public record JobSpec(
                 deduplicate,
                 windows,
                 exceptionsTopic,
-                List.of());
+                List.of(),
+                1);
     }
 
     /** The number of key groups of a job whose file names none. */
@@ -65,7 +70,7 @@ public record JobSpec(
         return Math.min(MAX_KEY_GROUPS, Math.max(4 * parallelism, Math.min(16 * parallelism, 128)));
     }
 
-    /** The source stage plus the keyed stages. A job takes {@code parallelism} slots for each. */
+    /** The source stage plus the keyed stages. Each copy takes {@code parallelism} slots for each. */
     public int countStages() {
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();
     }
@@ -90,7 +95,23 @@ public record JobSpec(
                 source,
                 newDeduplicate,
                 newWindows,
-                exceptionsTopic);
+                exceptionsTopic,
+                List.of(),
+                replicas);
+    }
+
+    public JobSpec replaceReplicas(int newReplicas) {
+        return new JobSpec(
+                name,
+                parallelism,
+                minParallelism,
+                maxParallelism,
+                source,
+                deduplicate,
+                windows,
+                exceptionsTopic,
+                outputRetentions,
+                newReplicas);
     }
 
     public JobSpec replaceSource(Source newSource) {
@@ -103,7 +124,8 @@ public record JobSpec(
                 deduplicate,
                 windows,
                 exceptionsTopic,
-                outputRetentions);
+                outputRetentions,
+                replicas);
     }
 
     public enum Format {

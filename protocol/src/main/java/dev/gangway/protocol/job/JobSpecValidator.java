@@ -44,6 +44,7 @@ public final class JobSpecValidator {
         checkRange("parallelism", job.parallelism(), 1, JobSpec.MAX_KEY_GROUPS);
         checkRange("min_parallelism", job.minParallelism(), 1, job.parallelism());
         checkRange("max_parallelism", job.maxParallelism(), job.parallelism(), JobSpec.MAX_KEY_GROUPS);
+        checkRange("replicas", job.replicas(), 1, JobSpec.MAX_REPLICAS);
         checkSource(requireValue(job.source(), "source"));
 
         JobSpec.Deduplicate deduplicate = job.deduplicate();

@@ -16,10 +16,13 @@ import dev.gangway.verifier.recount.RecountResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the complete output of one job against its input. */
 public final class OutputCheck {
@@ -34,6 +37,11 @@ public final class OutputCheck {
     }
 
     public void checkOutput(JobStatus status, VisibilityCheck visibility) {
+        checkOutput(status, visibility, null);
+    }
+
+    /** {@code gapEndMs} is null unless a stage was removed whose input may no longer have been available afterwards. */
+    public void checkOutput(JobStatus status, VisibilityCheck visibility, @Nullable Long gapEndMs) {
         checkRecount();
         if (!job.source().isBackfill()) {
             checkPunctualRecords();
@@ -47,12 +55,17 @@ public final class OutputCheck {
                                 : RowTimes.parseException(row).path("watermark").asLong()));
         for (Job.Window window : job.windows()) {
             RecordDecoder decoder = job.createTimeDecoder(window.outputTopic());
-            visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readWindowEnd(decoder, row));
+            visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readTime(decoder, row));
         }
         if (status.stages().stream()
                 .anyMatch(stage -> JobShapes.getAddedTopic(spec).equals(stage.outputTopic()))) {
-            checkAddedWindow(visibility.getStageStartMs(JobShapes.getAddedTopic(spec)));
+            checkAddedWindow(
+                    gapEndMs != null ? gapEndMs : visibility.getStageStartMs(JobShapes.getAddedTopic(spec)),
+                    gapEndMs != null);
+        } else if (!job.windows().isEmpty()) {
+            checkAddedWindow(Long.MAX_VALUE, true);
         }
+        job.listRowTopics().forEach(topic -> checkTimestamps(topic, visibility));
     }
 
     public void checkRecount() {
@@ -105,22 +118,30 @@ public final class OutputCheck {
                 && RowTimes.parseException(row).path("reason").asText().equals("missing_key");
     }
 
-    /** The stage that an update added has exactly the first stage's rows with even keys, from some window on. */
-    private void checkAddedWindow(long stageStartMs) {
+    /**
+     * The stage that an update added has only the first stage's rows with even keys, each at most once. It has all of them
+     * from some window on, if it still runs.
+     *
+     * @param stageStartMs every window that begins after it is due, so a stage that emits nothing fails
+     * @param mayHaveGaps whether earlier rows may be missing after its first row
+     */
+    private void checkAddedWindow(long stageStartMs, boolean mayHaveGaps) {
         String originalTopic = job.windows().get(0).outputTopic();
         RecordDecoder decoder = job.createTimeDecoder(originalTopic);
         List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec)).stream()
                 .map(OutputCheck::removeKeyPrefix)
                 .toList();
-        // Every window that begins after the stage is due, so a stage that emits nothing fails.
         long lastAllowedStartMs = Math.min(stageStartMs, Recount.END_MS)
                 + JobShapes.MAX_WINDOW_MS
                 + job.windows().get(0).slideMs();
         long firstWindowEnd = addedRows.stream()
-                .mapToLong(row -> RowTimes.readWindowEnd(decoder, row))
+                .filter(row -> !mayHaveGaps)
+                .mapToLong(row -> RowTimes.readTime(decoder, row))
                 .reduce(lastAllowedStartMs, Math::min);
+        Set<ByteBuffer> addedValues = new HashSet<>(sortValues(addedRows));
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
-                .filter(row -> RowTimes.readWindowEnd(decoder, row) >= firstWindowEnd)
+                .filter(row -> RowTimes.readTime(decoder, row) >= firstWindowEnd
+                        || addedValues.contains(ByteBuffer.wrap(row.value())))
                 .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1)) % 2 == 0)
                 .toList();
         require(
@@ -129,6 +150,48 @@ public final class OutputCheck {
                 spec.name(),
                 addedRows.size(),
                 expectedRows.size());
+    }
+
+    /** A row's timestamp is its own time, and so does not depend on the batch that it was written in. */
+    private void checkTimestamps(String topic, VisibilityCheck visibility) {
+        RecordDecoder decoder = job.createTimeDecoder(topic);
+        if (job.findWindow(topic) != null) {
+            history.listRecords(topic).forEach(row -> requireTimestamp(row, RowTimes.readTime(decoder, row)));
+            return;
+        }
+        Map<ByteBuffer, Set<Long>> lateTimesByValue = new HashMap<>();
+        for (LogRecord row : history.listRecords(job.exceptionsTopic())) {
+            JsonNode exception = RowTimes.parseException(row);
+            if (exception.path("reason").asText().equals("late")) {
+                requireTimestamp(row, exception.path("watermark").asLong());
+                LogRecord input = history.getPartition(
+                                job.source().topic(),
+                                exception.path("partition").asInt())
+                        .get(exception.path("offset").asLong());
+                lateTimesByValue
+                        .computeIfAbsent(ByteBuffer.wrap(input.value()), value -> new HashSet<>())
+                        .add(row.timestampMs());
+            }
+        }
+        for (LogRecord row : history.listRecords(topic)) {
+            if (!lateTimesByValue
+                    .getOrDefault(ByteBuffer.wrap(row.value()), Set.of())
+                    .contains(row.timestampMs())) {
+                requireTimestamp(row, RowTimes.readTime(decoder, row));
+            }
+        }
+        visibility.checkTopic(history, topic, row -> row.timestampMs() + 1);
+    }
+
+    private static void requireTimestamp(LogRecord row, long time) {
+        require(
+                row.timestampMs() == Math.max(0, time),
+                "topic=%s partition=%d offset=%d has timestampMs=%d, but its time is %d",
+                row.topic(),
+                row.partition(),
+                row.offset(),
+                row.timestampMs(),
+                time);
     }
 
     /** A JSON row names its key field. */

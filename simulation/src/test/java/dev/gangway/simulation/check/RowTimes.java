@@ -24,8 +24,8 @@ final class RowTimes {
         }
     }
 
-    /** {@code decoder} is the time decoder of the row's topic. */
-    static long readWindowEnd(RecordDecoder decoder, LogRecord row) {
+    /** Returns the event time or the {@code window_end}. {@code decoder} is the time decoder of the row's topic. */
+    static long readTime(RecordDecoder decoder, LogRecord row) {
         require(decoder.decodeValue(row.value()), "topic=%s has an undecodable row", row.topic());
         return decoder.getNumber(Decoders.TIME_INDEX);
     }

@@ -14,6 +14,7 @@ import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -103,14 +104,21 @@ public final class StatusMonitor {
     }
 
     private void checkJob(JobStatus job) {
-        require(
-                job.runningTasks() == 0 || job.runningTasks() == countGroupTasks(job),
-                "a part of the group runs: %s",
-                job);
-        require(
-                job.state().holdsSlots() ? job.parallelism() >= job.minParallelism() : job.parallelism() == 0,
-                "the group's size contradicts the state: %s",
-                job);
+        for (JobStatus.Copy copy : job.copies()) {
+            require(
+                    copy.runningTasks() == 0
+                            || copy.runningTasks()
+                                    == copy.parallelism() * (job.stages().size() + 1),
+                    "a part of a group runs: %s",
+                    job);
+            // Two copies follow an update of min_parallelism one at a time.
+            int minParallelism = job.copies().size() > 1 ? 1 : job.minParallelism();
+            require(
+                    copy.state().holdsSlots() ? copy.parallelism() >= minParallelism : copy.parallelism() == 0,
+                    "the group's size contradicts the state: %s",
+                    job);
+        }
+        require(Set.copyOf(job.workers()).size() == job.workers().size(), "two copies share a worker: %s", job);
         require(
                 job.state() != JobState.FAILED
                         || (job.reason().contains("memory limit")
@@ -132,6 +140,7 @@ public final class StatusMonitor {
     }
 
     private static int countGroupTasks(JobStatus job) {
-        return job.parallelism() * (job.stages().size() + 1);
+        return job.copies().stream().mapToInt(JobStatus.Copy::parallelism).sum()
+                * (job.stages().size() + 1);
     }
 }

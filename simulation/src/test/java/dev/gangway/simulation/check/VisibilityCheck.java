@@ -22,7 +22,8 @@ import java.util.function.Function;
 
 /**
  * Checks that every row up to a reported {@code committed_watermark} is visible. It notes the leaders' end offsets at
- * each report, and later checks that no row behind them was due at that watermark.
+ * each report, and later checks that no row behind them was due at that watermark. Of a job that has stopped, it
+ * also checks that no row before them was due later, so that all partitions end at that watermark.
  */
 public final class VisibilityCheck {
     private final SimulatedCluster cluster;
@@ -30,7 +31,7 @@ public final class VisibilityCheck {
 
     private final Map<String, Long> stageStartsMs = new TreeMap<>();
 
-    private record Observation(String topic, int partition, long endOffset, long watermark) {}
+    private record Observation(String topic, int partition, long endOffset, long watermark, boolean stopped) {}
 
     public VisibilityCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -48,24 +49,33 @@ public final class VisibilityCheck {
                         stage.outputTopic(), cluster.getSimulator().getCurrentTimeMs());
             }
         }
+        observeTopics(job, false);
+    }
+
+    /** {@code job} is suspended, and stays so during this call. */
+    public void observeStop(JobStatus job) {
+        observeTopics(job, true);
+    }
+
+    private void observeTopics(JobStatus job, boolean stopped) {
         for (TopicInfo topic : cluster.refreshTopology().topics()) {
             if (topic.kind() == TopicKind.OUTPUT && topic.name().startsWith(job.name())) {
                 for (int partition = 0; partition < topic.partitionCount(); partition++) {
-                    observePartition(topic, partition, job.committedWatermark());
+                    observePartition(topic, partition, job.committedWatermark(), stopped);
                 }
             }
         }
     }
 
     /** Skips a partition whose newest leader does not serve. */
-    private void observePartition(TopicInfo topic, int partition, long watermark) {
+    private void observePartition(TopicInfo topic, int partition, long watermark, boolean stopped) {
         ShardInfo shard = cluster.getShard(topic, partition);
         Endpoint<PartitionService> leader = cluster.getLogEndpoint(shard.leader());
         PartitionService.OffsetRange range = leader.service().getOffsetRange(topic.id(), partition);
         if (leader.process().isRunning()
                 && range.status() == PartitionService.Status.OK
                 && leader.service().getTopology().shards().contains(shard)) {
-            observations.add(new Observation(topic.name(), partition, range.endOffset(), watermark));
+            observations.add(new Observation(topic.name(), partition, range.endOffset(), watermark, stopped));
         }
     }
 
@@ -77,6 +87,12 @@ public final class VisibilityCheck {
                 watermarksByPartition
                         .computeIfAbsent(observation.partition(), partition -> new TreeMap<>())
                         .merge(observation.endOffset(), observation.watermark(), Math::max);
+                LogRecord last =
+                        history.getPartition(topic, observation.partition()).get(observation.endOffset() - 1);
+                require(
+                        !observation.stopped() || last == null || dueTimes.apply(last) <= observation.watermark(),
+                        "a row of the stopped job is beyond its watermark: %s",
+                        observation);
             }
         }
         watermarksByPartition.forEach((partition, watermarksByEndOffset) -> {

@@ -168,7 +168,8 @@ public final class SimulatedCluster {
     /** Restarts the running workers without the slow key group, if they have one. */
     public void removeSlowKeyGroup() {
         if (experiments.slowKeyGroup() != null) {
-            experiments = new Experiments(experiments.combineCounts(), experiments.maxCellSize(), null);
+            experiments = new Experiments(
+                    experiments.combineCounts(), experiments.maxCellSize(), null, experiments.maxRangeBytes());
             restartWorkers();
         }
     }

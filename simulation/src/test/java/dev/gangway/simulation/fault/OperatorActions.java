@@ -29,6 +29,8 @@ public final class OperatorActions {
 
     private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
+    private final Set<String> jobsWithRemovedWindow = new HashSet<>();
+    private int scheduledUpdateCount;
 
     public OperatorActions(SimulatedCluster cluster, Scenario scenario) {
         this.cluster = cluster;
@@ -40,7 +42,12 @@ public final class OperatorActions {
     }
 
     public boolean isIdle() {
-        return session.isIdle();
+        return session.isIdle() && scheduledUpdateCount == 0;
+    }
+
+    /** Whether an update has asked to remove the stage that an earlier one added. */
+    public boolean hasRemovedWindow(JobSpec job) {
+        return jobsWithRemovedWindow.contains(job.name());
     }
 
     public void createTopic(String name, long retentionMs) {
@@ -61,17 +68,20 @@ public final class OperatorActions {
         String nodeId = chooseElement(random, cluster.getSimulator().getHosts()).getName();
         switch (random.nextInt(10)) {
             case 0 -> {
-                session.submitCommand(
-                        "suspend " + job.name(),
-                        (service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, job.name())));
+                suspendJob(job.name());
                 cluster.getSimulator()
                         .scheduleAction(Duration.ofMillis(random.nextInt(2_000)), () -> resumeJob(job.name()));
             }
             case 1, 2 -> {
-                if (choosePercent(random, 30)) {
+                boolean addsWindow = choosePercent(random, 30);
+                int parallelism = random.nextInt(1, job.maxParallelism() + 1);
+                if (addsWindow) {
                     jobsWithAddedWindow.add(job.name());
                 }
-                updateJob(job, random.nextInt(1, job.maxParallelism() + 1));
+                updateJob(job.replicas() > 1 && choosePercent(random, 25) ? job.replaceReplicas(1) : job, parallelism);
+                if (addsWindow && random.nextBoolean()) {
+                    scheduleWindowChanges(job, parallelism, random.nextInt(1, 4));
+                }
             }
             case 3, 4 ->
                 session.submitCommand(
@@ -80,6 +90,28 @@ public final class OperatorActions {
             case 5 -> undrainNode(nodeId);
             default -> logNodeActions.runRandomAction();
         }
+    }
+
+    /** Removes the added stage, adds it again, and so on. */
+    private void scheduleWindowChanges(JobSpec job, int parallelism, int changeCount) {
+        scheduledUpdateCount++;
+        cluster.getSimulator().scheduleAction(Duration.ofMillis(random.nextInt(3_000)), () -> {
+            scheduledUpdateCount--;
+            jobsWithRemovedWindow.add(job.name());
+            if (!jobsWithAddedWindow.remove(job.name())) {
+                jobsWithAddedWindow.add(job.name());
+            }
+            updateJob(job, parallelism);
+            if (changeCount > 1) {
+                scheduleWindowChanges(job, parallelism, changeCount - 1);
+            }
+        });
+    }
+
+    public void suspendJob(String name) {
+        session.submitCommand(
+                "suspend " + name,
+                (service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, name)));
     }
 
     /** Issues the commands that the status asks for: undrain, more memory, resume, shrink, and abandoning a destroyed node. */
@@ -125,8 +157,8 @@ public final class OperatorActions {
     private void updateJob(JobSpec job, int parallelism) {
         JobSpec update = JobShapes.createUpdate(job, parallelism, jobsWithAddedWindow.contains(job.name()));
         session.submitCommand(
-                "update " + job.name() + " to parallelism=" + update.parallelism() + " windowCount="
-                        + update.windows().size(),
+                "update " + job.name() + " to parallelism=" + update.parallelism() + " replicas=" + update.replicas()
+                        + " windowCount=" + update.windows().size(),
                 (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update)));
     }
 

@@ -53,7 +53,27 @@ public record ClusterShape(
                 choosePercent(random, 12) ? CoordinatorConfig.AUTOMATIC_EPOCH_INTERVAL : chooseInt(random, 50, 100),
                 chooseInt(random, 1_000, 5_000),
                 choosePercent(random, 75),
-                new Experiments(choosePercent(random, 85), chooseInt(random, 0, 2, 3, 4, 8), slowKeyGroup));
+                new Experiments(
+                        choosePercent(random, 85),
+                        chooseInt(random, 0, 2, 3, 4, 8),
+                        slowKeyGroup,
+                        Experiments.NONE.maxRangeBytes()));
+    }
+
+    ClusterShape replaceWorkers(int newWorkerCount, Experiments newExperiments) {
+        return new ClusterShape(
+                coordinatorCount,
+                logNodeCount,
+                newWorkerCount,
+                dataLoopCount,
+                slotsPerWorker,
+                loopMemoryBytes,
+                segmentBytes,
+                cacheBytes,
+                epochIntervalMs,
+                replicaRebuildDelayMs,
+                standbyCopies,
+                newExperiments);
     }
 
     public int countSlots() {

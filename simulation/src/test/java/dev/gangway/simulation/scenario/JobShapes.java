@@ -112,6 +112,8 @@ public final class JobShapes {
                 job.source(),
                 job.deduplicate(),
                 windows,
-                job.exceptionsTopic());
+                job.exceptionsTopic(),
+                job.outputRetentions(),
+                job.replicas());
     }
 }

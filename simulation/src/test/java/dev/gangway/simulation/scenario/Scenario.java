@@ -29,7 +29,14 @@ public record Scenario(
     public static final String LIVE_TOPIC = "events";
     public static final String HISTORY_TOPIC = "history";
 
-    public static Scenario generateScenario(RandomGenerator random) {
+    /** Of this many consecutive seeds, one runs its first job as two copies, on twice as many workers. */
+    private static final int TWO_COPIES_SEED_PERIOD = 5;
+    /** Of this many consecutive seeds, two split their ranges after a few rows, also within a millisecond. */
+    private static final int SMALL_RANGES_SEED_PERIOD = 7;
+
+    private static final int SMALL_RANGE_BYTES = 400;
+
+    public static Scenario generateScenario(long seed, RandomGenerator random) {
         JobSpec.Format format = random.nextBoolean() ? JobSpec.Format.AVRO : JobSpec.Format.JSON;
         List<JobSpec> jobs =
                 new ArrayList<>(List.of(JobShapes.generateJob(random, "first", LIVE_TOPIC, format, JobSpec.Mode.LIVE)));
@@ -42,8 +49,15 @@ public record Scenario(
         boolean failoverOnly = choosePercent(random, 10);
         // A later job starts at the earliest retained offset, which the recount knows only if nothing is deleted.
         long inputRetentionMs = !hasSecondLiveJob && random.nextBoolean() ? 2_000 : TimeUnit.DAYS.toMillis(1);
+        ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
+        int replicas = Math.floorMod(seed, TWO_COPIES_SEED_PERIOD) == 0 ? 2 : 1;
+        jobs.set(0, jobs.get(0).replaceReplicas(replicas));
         return new Scenario(
-                ClusterShape.generateShape(random, jobs, failoverOnly),
+                shape.replaceWorkers(
+                        replicas * shape.workerCount(),
+                        Math.floorMod(seed, SMALL_RANGES_SEED_PERIOD) < 2
+                                ? shape.experiments().replaceMaxRangeBytes(SMALL_RANGE_BYTES)
+                                : shape.experiments()),
                 jobs,
                 chooseInt(random, 1, 2, 3, 3, 4, 4, 6),
                 inputRetentionMs,

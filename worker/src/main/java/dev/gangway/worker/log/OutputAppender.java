@@ -34,6 +34,7 @@ public final class OutputAppender {
     private final LogClient log;
     private final long fence;
     private final long maxPendingBytes;
+    private final int maxRangeBytes;
     private final Runnable progressListener;
     private final Consumer<String> dataLossListener;
     private final Map<Integer, ShardAppender> shardsById = new TreeMap<>();
@@ -48,12 +49,14 @@ public final class OutputAppender {
             LogClient log,
             long fence,
             long maxPendingBytes,
+            int maxRangeBytes,
             Runnable progressListener,
             Consumer<String> dataLossListener) {
         this.loop = loop;
         this.log = log;
         this.fence = fence;
         this.maxPendingBytes = maxPendingBytes;
+        this.maxRangeBytes = maxRangeBytes;
         this.progressListener = progressListener;
         this.dataLossListener = dataLossListener;
     }
@@ -70,7 +73,7 @@ public final class OutputAppender {
         ShardAppender shard = shardsById.computeIfAbsent(
                 topic == null ? -1 : topic.findShardId(partition),
                 shardId -> new ShardAppender(shardId, topic != null && topic.kind() == TopicKind.CHANGELOG));
-        return new PartitionWriter(shard, topicId, partition, cutter, durableTime, startMs);
+        return new PartitionWriter(shard, topicId, partition, cutter, maxRangeBytes, durableTime, startMs);
     }
 
     /** Sends the sealed rows now, and the sealed changelog batches soon. */

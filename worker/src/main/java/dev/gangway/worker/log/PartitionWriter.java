@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionWriter implements BatchSink {
     /** A larger range is cut. */
-    static final int MAX_RANGE_BYTES = 8 << 20;
+    public static final int MAX_RANGE_BYTES = 8 << 20;
     /** Ranges that wait to be sent are merged up to this size. */
     private static final int MAX_MERGED_BYTES = 64 << 10;
     /** Half of a frame. Only a changelog batch can be larger, since it cannot be cut within a step. */
@@ -32,6 +32,7 @@ public final class PartitionWriter implements BatchSink {
     private final int topicId;
     private final int partition;
     private final RangeCutter cutter;
+    private final int maxRangeBytes;
 
     /** Sent, and not known to be durable. They precede {@link #unsentRanges}. */
     private final ArrayDeque<BatchRange> sentRanges = new ArrayDeque<>(4);
@@ -52,12 +53,14 @@ public final class PartitionWriter implements BatchSink {
             int topicId,
             int partition,
             RangeCutter cutter,
+            int maxRangeBytes,
             long durableTime,
             long startMs) {
         this.shard = shard;
         this.topicId = topicId;
         this.partition = partition;
         this.cutter = cutter;
+        this.maxRangeBytes = maxRangeBytes;
         sealedEnd = OutputPosition.atTime(durableTime);
         skipPosition = OutputPosition.atTime(startMs);
     }
@@ -130,10 +133,8 @@ public final class PartitionWriter implements BatchSink {
             skipPosition = skipPosition.isBefore(position) ? position : skipPosition;
         }
         refused |= logPosition.isBefore(range.end());
-        while (!sentRanges.isEmpty()
-                && !logPosition.isBefore(sentRanges.element().end())) {
-            shard.addPendingBytes(-sentRanges.remove().countBytes());
-        }
+        removeDurableRanges(sentRanges);
+        removeDurableRanges(unsentRanges);
         boolean resends = --unansweredCount == 0 && refused;
         if (resends) {
             refused = false;
@@ -151,13 +152,19 @@ public final class PartitionWriter implements BatchSink {
         return logPosition;
     }
 
+    private void removeDurableRanges(ArrayDeque<BatchRange> ranges) {
+        while (!ranges.isEmpty() && !logPosition.isBefore(ranges.element().end())) {
+            shard.addPendingBytes(-ranges.remove().countBytes());
+        }
+    }
+
     private void addRange(BatchRange range) {
         if (!skipPosition.isBefore(range.end())) {
             return;
         }
         boolean overlaps = range.start().isBefore(skipPosition);
-        if (overlaps || range.countBytes() > MAX_RANGE_BYTES) {
-            cutter.cutRange(range, overlaps ? skipPosition : range.start(), MAX_RANGE_BYTES / 2)
+        if (overlaps || range.countBytes() > maxRangeBytes) {
+            cutter.cutRange(range, overlaps ? skipPosition : range.start(), maxRangeBytes / 2)
                     .forEach(this::queueRange);
         } else {
             queueRange(range);
@@ -166,7 +173,7 @@ public final class PartitionWriter implements BatchSink {
 
     private void queueRange(BatchRange range) {
         BatchRange last = unsentRanges.peekLast();
-        if (last != null && last.countBytes() + range.countBytes() <= MAX_MERGED_BYTES) {
+        if (last != null && last.countBytes() + range.countBytes() <= Math.min(MAX_MERGED_BYTES, maxRangeBytes / 2)) {
             List<byte[]> batches = new ArrayList<>(unsentRanges.removeLast().batches());
             batches.addAll(range.batches());
             unsentRanges.add(new BatchRange(last.start(), range.end(), batches));

@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.runtime.Address;
 import dev.gangway.shuffle.Cells;
+import dev.gangway.worker.log.PartitionWriter;
 import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param maxCellSize {@code gangway.maxCellSize} overrides the routing; 0 lets the engine choose, and 1 is
  *     a mesh (journal/shuffle-routing.md)
  * @param slowKeyGroup {@code gangway.slowKeyGroup=STAGE_ID:KEY_GROUP:WORK_PER_SECOND} (journal/hot-keys.md)
+ * @param maxRangeBytes has no property; the simulation lowers it, so that its few rows are split too
  */
 public record Experiments(
-        boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup) {
-    public static final Experiments NONE = new Experiments(true, 0, null);
+        boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup, int maxRangeBytes) {
+    public static final Experiments NONE = new Experiments(true, 0, null, PartitionWriter.MAX_RANGE_BYTES);
 
     /** Limits one window key group to {@code workPerSecond} entries or rows. */
     public record SlowKeyGroup(int stageId, int keyGroup, long workPerSecond) {}
@@ -33,7 +35,12 @@ public record Experiments(
         return new Experiments(
                 Boolean.parseBoolean(properties.getProperty("gangway.combineCounts", "true")),
                 Integer.parseInt(properties.getProperty("gangway.maxCellSize", "0")),
-                slowKeyGroup);
+                slowKeyGroup,
+                NONE.maxRangeBytes);
+    }
+
+    public Experiments replaceMaxRangeBytes(int newMaxRangeBytes) {
+        return new Experiments(combineCounts, maxCellSize, slowKeyGroup, newMaxRangeBytes);
     }
 
     Cells chooseCells(List<Address> addresses) {

@@ -94,6 +94,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 services.log(),
                 deployment.fence(),
                 budget.computeAppendBytes(),
+                services.experiments().maxRangeBytes(),
                 this::handleAppended,
                 this::failPermanently);
         changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
