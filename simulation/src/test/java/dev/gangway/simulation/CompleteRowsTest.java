@@ -45,7 +45,7 @@ class CompleteRowsTest {
             base.simulator.runFor(Duration.ofMillis(10));
             last = fixture.sendEvent(7, fixture.getTimeMs());
         }
-        base.runForSeconds(1);
+        base.simulator.runFor(Duration.ofMillis(20));
         fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
         fixture.sendCopy(last);
         long timeMs = fixture.sendEvent(7, fixture.getTimeMs()).timeMs();

@@ -23,6 +23,8 @@ import java.util.List;
 
 /** Creates the topics and shards of a new or updated job. A refusal is an {@link AdminException}. */
 final class JobDefinitions {
+    private static final long MAX_SUBMISSION_DELAY_MS = 2_000;
+
     private final Transaction transaction;
     private final long jobId;
     private final JobSpec spec;
@@ -73,10 +75,20 @@ final class JobDefinitions {
                 false);
     }
 
-    /** {@code latest} is the watermark at the submission, so that every later record has its rows. */
+    /**
+     * How long a submission takes at least. With {@code latest} it waits for the watermark to reach the time of the
+     * submission, so that earlier events have no rows and every record after its return has.
+     */
+    static long computeSubmissionDelayMs(JobSpec.Source source) {
+        return source.startFromMs() == JobSpec.Source.LATEST
+                ? Math.min(source.maxOutOfOrdernessMs(), MAX_SUBMISSION_DELAY_MS)
+                : 0;
+    }
+
+    /** {@code latest} is the watermark at the end of the submission. */
     private static long findStartMs(JobSpec.Source source, long timeMs) {
         return source.startFromMs() == JobSpec.Source.LATEST
-                ? timeMs - source.maxOutOfOrdernessMs()
+                ? timeMs + computeSubmissionDelayMs(source) - source.maxOutOfOrdernessMs()
                 : Math.max(Watermarks.MIN, source.startFromMs());
     }
 

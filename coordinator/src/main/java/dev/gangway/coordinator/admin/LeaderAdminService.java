@@ -51,6 +51,7 @@ public final class LeaderAdminService implements AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderAdminService.class);
     private static final long POLL_INTERVAL_MS = 20;
 
+    private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final MovePlanner movePlanner;
@@ -70,6 +71,7 @@ public final class LeaderAdminService implements AdminService {
             Scheduler scheduler,
             MovePlanner movePlanner,
             CoordinatorGroup coordinators) {
+        this.clock = clock;
         this.store = store;
         this.membership = membership;
         this.movePlanner = movePlanner;
@@ -399,6 +401,10 @@ public final class LeaderAdminService implements AdminService {
             return Optional.empty();
         }
         JobStatus status = jobReader.describeJob(job);
+        if (Math.abs(clock.getWallClockMs() - status.submittedAtMs())
+                < JobDefinitions.computeSubmissionDelayMs(job.spec().source())) {
+            return Optional.empty();
+        }
         boolean secondCopyStarts = store.getCommitted().listCopies(job).stream()
                 .anyMatch(copy -> copy.findCopyIndex() > 0
                         && copy.state() == JobState.RECOVERING
