@@ -17,6 +17,7 @@ import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.check.VisibilityCheck;
+import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import java.util.List;
@@ -247,6 +248,38 @@ class MetadataRollbackTest {
 
         fixture.verifyRecords();
         new OutputCheck(original, fixture.history).checkRecount();
+    }
+
+    /** Only the workers know the newer commits. Their attempt has read offsets that the log assigns again. */
+    @Test
+    void workersThatOutliveTheRestoreOfAColdCopyCommitNothingOfTheLostInput() {
+        JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(createWindow(1, "merchant_id")));
+        fixture.submitJob(spec);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        List<SimulatedDisk.Snapshot> disks = cluster.getLogNodes().stream()
+                .map(host -> host.getDisk().takeSnapshot())
+                .toList();
+        fixture.runForSeconds(1);
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        fixture.produceRecords(TOPIC, 2, new History());
+        fixture.awaitJobProgress();
+
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(backup);
+        fixture.runForSeconds(3);
+        for (int index = 0; index < disks.size(); index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(disks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.produceRecords(TOPIC, 4);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+
+        fixture.verifyRecords();
+        new OutputCheck(spec, fixture.history).checkRecount();
     }
 
     private void restoreCoordinators(ConsensusGroup.Backup backup) {

@@ -35,23 +35,27 @@ class BackupTest {
     @Order(1)
     void metadataBackupReplacesTheLostCoordinatorDisk(@TempDir Path directory) throws Exception {
         TestJob job = cluster.createJob("restored", 2).submitJob();
-        sendEvents(job);
-        job.waitForCommit();
-        Path backupFile = directory.resolve("metadata.backup");
-        cluster.runSuccessfully("cluster backup", backupFile);
-        sendEvents(job);
-        job.waitForCommit();
-        TestJob laterJob = cluster.createJob("later", 2);
-        sendEvents(laterJob);
+        TestJob laterJob;
+        try (EventProducer producer = job.createProducer()) {
+            producer.sendNewEvents(EVENT_COUNT);
+            job.waitForCommit();
+            Path backupFile = directory.resolve("metadata.backup");
+            cluster.runSuccessfully("cluster backup", backupFile);
+            producer.sendNewEvents(EVENT_COUNT);
+            job.waitForCommit();
+            laterJob = cluster.createJob("later", 2);
+            sendEvents(laterJob);
 
-        cluster.killNode("coordinator-0");
-        TestCluster.deleteDirectory(cluster.getDirectory().resolve("data/coordinator-0"));
-        cluster.runSuccessfully("cluster restore", backupFile);
-        cluster.startNode("coordinator-0");
-        Waiting.waitUntil(() -> cluster.runSuccessfully("cluster status"), text -> text.contains("--accept-data-loss"));
-        cluster.runSuccessfully("cluster force-recovery --accept-data-loss");
+            cluster.killNode("coordinator-0");
+            TestCluster.deleteDirectory(cluster.getDirectory().resolve("data/coordinator-0"));
+            cluster.runSuccessfully("cluster restore", backupFile);
+            cluster.startNode("coordinator-0");
+            Waiting.waitUntil(
+                    () -> cluster.runSuccessfully("cluster status"), text -> text.contains("--accept-data-loss"));
+            cluster.runSuccessfully("cluster force-recovery --accept-data-loss");
+            producer.sendNewEvents(EVENT_COUNT);
+        }
 
-        sendEvents(job);
         assertThat(job.verifyOutput().canonicalCount()).isEqualTo(3 * EVENT_COUNT);
         assertThat(laterJob.readTopic(INPUT)).hasSize(EVENT_COUNT);
     }

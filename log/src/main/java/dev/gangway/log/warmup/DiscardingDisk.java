@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 
-/** A disk without files: every mutation succeeds and stores nothing, and every read fails. */
+/** A disk without files: every mutation succeeds and stores nothing, and no read succeeds. */
 record DiscardingDisk(EventLoop loop) implements Disk {
     private static final long CAPACITY_BYTES = 1L << 40;
 
@@ -26,10 +26,9 @@ record DiscardingDisk(EventLoop loop) implements Disk {
         throw new NoSuchFileException(path);
     }
 
+    /** Never completes. Only the scrubber reads, and it would log a failed read as a loss of data. */
     @Override
-    public void readFile(String path, long position, int length, ReadCallback callback) {
-        loop.executeTask(() -> callback.onError(new NoSuchFileException(path)));
-    }
+    public void readFile(String path, long position, int length, ReadCallback callback) {}
 
     @Override
     public void readRanges(String path, long[] positions, int[] lengths, ReadCallback callback) {

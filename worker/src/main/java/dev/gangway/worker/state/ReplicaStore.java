@@ -59,10 +59,12 @@ public final class ReplicaStore {
         }
         ownedIds = new HashSet<>(owned.stream().map(KeyGroupReplica::getId).toList());
         retainCopies(copyIds);
-        // An attempt that has ended may have left uncommitted entries in a former owner.
+        // An attempt that has ended may have left uncommitted entries in a former owner. After a loss, a copy may hold
+        // commits that no longer exist.
         for (KeyGroupReplica replica : List.copyOf(replicas.values())) {
             if (!isOwned(replica.getId())
-                    && !replica.isCommitted()
+                    && (!replica.isCommitted()
+                            || replica.isAhead(deployment.base().watermark()))
                     && !replica.undoTo(deployment.base(), deployment.base().watermark())) {
                 dropCopy(replica.getId());
             }

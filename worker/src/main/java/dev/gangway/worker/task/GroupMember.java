@@ -118,7 +118,16 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     public void prepareEpoch(CoordinatorMessage.PrepareEpoch request) {
-        if (state == State.RUNNING) {
+        if (state == State.RUNNING && request.committedWatermark() < epochs.getCommittedWatermark()) {
+            // The log may be as old as these coordinators, and then assigns again the offsets that this attempt has
+            // read.
+            failAttempt(new NodeMessage.AttemptFailed(
+                    deployment.attempt(),
+                    "the coordinators have gone back from committedWatermark=" + epochs.getCommittedWatermark() + " to "
+                            + request.committedWatermark(),
+                    null,
+                    false));
+        } else if (state == State.RUNNING) {
             reports.accept(epochs.prepareEpoch(request));
         }
     }
