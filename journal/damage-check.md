@@ -45,6 +45,7 @@ At the end a new consumer compared all topics with that record, and `gangway ver
    Canceling a backfill failed simulation seed 295, in which nothing was lost; it keeps its end offsets instead. `ShardLossTest.lostStateIsComputedAgainFromTheInput` tests it.
 3. **Workers that outlived the restore of a cold copy committed their lost input offsets.** The attempt had the same number in the old metadata, so the coordinators took its checkpoints. The job failed,
    and a resume would have skipped the records that refill those offsets. A member now ends its attempt when the committed watermark goes back, and drops standby copies that are ahead of the commit.
+   The rows then equal the recount of the restored input; what was acknowledged after the copy is gone, as after any such restore.
    `MetadataRollbackTest.workersThatOutliveTheRestoreOfAColdCopyCommitNothingOfTheLostInput` tests it.
 4. While the coordinators waited on old metadata, status showed every log node as `DOWN`, although the consent depends on which ones run. They are now `RECOVERING`.
 5. A log node's warm-up that lasted over 30 s scrubbed its discarded files, and logged an error that advised `--accept-data-loss`. Those reads no longer complete.
@@ -65,7 +66,7 @@ At the end a new consumer compared all topics with that record, and `gangway ver
 | `AdmissionTest`, `WorkerFailureTest` | they follow the new admission rules with the same assertions, and new cases cover the refusal |
 | `ShardSupervisionTest.failedReplica…` | stricter, with the same timeout |
 | `ProtocolChecker` | each old rule has a counterpart. The rule of complete groups is waived during a switch or a fill |
-| `RecoveryPolicyTest` | as strict about commits. Its model consents whenever a majority has no entry, so it no longer shows that an interrupted first start needs no operator |
+| `RecoveryPolicyTest` | as strict about commits. Its model consents whenever a majority has no entry, so it no longer shows that an interrupted first start needs no operator. Six real ones, killed as their first Raft files appeared, needed none |
 | the malformed backfill | `BacklogTest` requires an exception for each record, where `JobEndTest` required a failure |
 | `ChaosTest`, `QuickStartTest`, `TlsTest` | stricter: the old `EXACT` allowed any late record, and `LATE_EXPLAINED` allows only explained ones. With 250 ms, chaos does not notice a shorter delay |
 | `BackupTest` | it now restores under a running job, with input before and after the backup |
