@@ -55,3 +55,8 @@ were the effects of the synthetic profile and of the inlining limits on peak thr
 
 - A `Preload` message was taken for real work. The coordinator also sends an empty one to a running group, which ended the warm-up before the load began.
 - The workers were expected to be the whole cause. Once they were warm, the log's compilers were the largest user of CPU, in spite of [its own warm-up](log-warm-up.md).
+
+## One mechanism
+
+Spare workers and the targets of planned moves used to replay a real input partition, which needed a coordinator task, a message and a private deployment. That is removed.
+A planned move now waits for the synthetic run, which adopts the job that is moved. Workers on hosts with 2 cores, which skipped the warm-up, now run it too.

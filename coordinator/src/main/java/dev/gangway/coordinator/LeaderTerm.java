@@ -18,7 +18,6 @@ import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
-import dev.gangway.coordinator.scheduling.SpareWarmer;
 import dev.gangway.coordinator.scheduling.SwitchSupervisor;
 import dev.gangway.coordinator.shard.PositionRecorder;
 import dev.gangway.coordinator.shard.ReplicaMover;
@@ -69,7 +68,6 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         scheduler = new Scheduler(clock, store, membership, executor);
         switches = new SwitchSupervisor(clock, store, membership, executor, scheduler);
         movePlanner = new MovePlanner(clock, store, membership, executor);
-        new SpareWarmer(store, membership, executor).start(clock);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();

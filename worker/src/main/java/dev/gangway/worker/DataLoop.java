@@ -12,7 +12,6 @@ import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import dev.gangway.worker.task.MemberScheduler;
-import dev.gangway.worker.warmup.WarmUpRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,21 +20,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One share-nothing data loop of a worker, with the jobs on it. Every method runs on that loop. */
 final class DataLoop {
-    private static final Logger LOG = LoggerFactory.getLogger(DataLoop.class);
-
     private final WorkerConfig config;
     private final int loopIndex;
     private final LoopServices services;
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
-    private @Nullable WarmUpRun warmUpRun;
-    private boolean hasRunTasks;
     private boolean memoryCheckScheduled;
 
     /** {@code reports} receives the messages for the coordinator. */
@@ -68,10 +60,6 @@ final class DataLoop {
     }
 
     void prepareAttempt(Deployment deployment) {
-        if (warmUpRun != null) {
-            warmUpRun.finishRun();
-        }
-        hasRunTasks = true;
         List<Deployment.Member> members = deployment.members();
         int memberIndex = IntStream.range(0, members.size())
                 .filter(index -> members.get(index).workerId().equals(config.nodeId())
@@ -106,37 +94,14 @@ final class DataLoop {
                 .map(keyGroup -> new KeyGroupId(keyGroup.stageId(), keyGroup.keyGroup()))
                 .toList();
         boolean hasMembers = hostsByJobId.values().stream().anyMatch(host -> host.getMember() != null);
-        if (!ids.isEmpty()) {
-            warmUp(preload.deployment());
-        }
-        getOrCreateHost(preload.deployment().jobId()).startPreload(preload.deployment(), ids, hasMembers, () -> {
-            if (warmUpRun == null) {
-                caughtUpListener.run();
-            } else {
-                warmUpRun.addCompletionListener(caughtUpListener);
-            }
-        });
+        getOrCreateHost(preload.deployment().jobId())
+                .startPreload(preload.deployment(), ids, hasMembers, caughtUpListener);
     }
 
     void advancePreload(CoordinatorMessage.AdvancePreload message) {
         JobHost host = hostsByJobId.get(message.jobId());
         if (host != null) {
             host.advancePreload(message.watermark());
-        }
-    }
-
-    /** Does nothing on a loop that has run tasks. */
-    void warmUp(Deployment deployment) {
-        if (!hasRunTasks) {
-            hasRunTasks = true;
-            Deployment.Member self = new Deployment.Member(
-                    config.nodeId(), loopIndex, config.loopAddresses().get(loopIndex), 0);
-            WarmUpRun run = WarmUpRun.replayInput(services, deployment, self);
-            run.addCompletionListener(() -> {
-                LOG.info("Warmed up on recordCount={}", run.countRecords());
-                warmUpRun = null;
-            });
-            warmUpRun = run;
         }
     }
 

@@ -120,9 +120,6 @@ public final class Worker implements CoordinatorSession.Listener {
             findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
-        } else if (message instanceof CoordinatorMessage.WarmUp request) {
-            stopWarmUp();
-            dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.warmUp(request.deployment())));
         }
     }
 
@@ -164,17 +161,23 @@ public final class Worker implements CoordinatorSession.Listener {
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.abortAttempt(jobId, keepState)));
     }
 
+    /** A planned move also waits for the warm-up, so that the group does not wait for this worker's compiler. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The warm-up's future does not fail.
     private void startPreload(CoordinatorMessage.Preload preload) {
-        if (!preload.keyGroups().isEmpty()) {
-            stopWarmUp();
-        }
         long jobId = preload.deployment().jobId();
         if (!attemptsByJobId.containsKey(jobId)) {
             holdAttempt(preload.deployment());
         }
+        Runnable reply = () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId()));
+        SampleWarmUp awaitedWarmUp = preload.keyGroups().isEmpty() ? null : warmUp;
+        if (awaitedWarmUp != null) {
+            awaitedWarmUp.adoptJob(preload.deployment().spec());
+        }
         runOnDataLoops(
                 (dataLoop, completion) -> dataLoop.startPreload(preload, completion),
-                () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId())));
+                awaitedWarmUp == null
+                        ? reply
+                        : () -> awaitedWarmUp.getCompletion().thenRun(() -> loop.executeTask(reply)));
     }
 
     private void holdAttempt(Deployment deployment) {

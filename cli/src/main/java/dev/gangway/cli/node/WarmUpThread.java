@@ -27,7 +27,7 @@ public final class WarmUpThread {
     /** Enough to load the classes and to run C1. */
     private static final long SHORT_WORKER_DURATION_MS = 3_000;
 
-    /** With fewer processors, a warm-up would take the CPU that the node needs to start and catch up. */
+    /** With fewer processors, a warm-up would take the CPU that a log node or a local cluster needs to start. */
     private static final int MIN_PROCESSOR_COUNT = 4;
 
     private final CompletableFuture<String> outcome = new CompletableFuture<>();
@@ -45,6 +45,7 @@ public final class WarmUpThread {
         });
     }
 
+    /** For the workers of a local cluster, which share the host with every other node. */
     public static long chooseWorkerDurationMs(int hostCoreCount, boolean hasTimeForC2) {
         if (hostCoreCount < MIN_PROCESSOR_COUNT) {
             return 0;
@@ -66,19 +67,17 @@ public final class WarmUpThread {
     }
 
     /** Returns null if the warm-up is disabled. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Neither future fails.
     static @Nullable SampleWarmUp createWorkerWarmUp(long memoryLimitBytes) {
-        long durationMs = Long.getLong(
-                WORKER_DURATION_PROPERTY,
-                chooseWorkerDurationMs(Runtime.getRuntime().availableProcessors(), true));
+        long durationMs = Long.getLong(WORKER_DURATION_PROPERTY, FULL_WORKER_DURATION_MS);
         if (durationMs <= 0) {
             return null;
         }
         WarmUpThread thread = new WarmUpThread();
-        return new SampleWarmUp(
-                thread.loop,
-                PooledByteBufAllocator.DEFAULT,
-                Duration.ofMillis(durationMs),
-                memoryLimitBytes,
-                recordCount -> thread.outcome.complete("recordCount=" + recordCount));
+        SampleWarmUp warmUp = new SampleWarmUp(
+                thread.loop, PooledByteBufAllocator.DEFAULT, Duration.ofMillis(durationMs), memoryLimitBytes);
+        warmUp.getCompletion().thenAccept(recordCount -> thread.outcome.complete("recordCount=" + recordCount));
+        thread.outcome.thenRun(() -> warmUp.getCompletion().complete(0L));
+        return warmUp;
     }
 }

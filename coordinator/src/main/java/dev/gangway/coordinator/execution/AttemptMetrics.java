@@ -88,11 +88,6 @@ public final class AttemptMetrics {
         return latenessMs == 0 ? null : deployment.spec().source().maxOutOfOrdernessMs() + latenessMs;
     }
 
-    /** Whether records have recently arrived. */
-    public boolean hasInput() {
-        return samples.values().stream().anyMatch(sample -> sample.recordsPerSecond() > 0);
-    }
-
     public long countRows(int stageId) {
         return sumMetric(metrics -> metrics.rowCountByStageId().getOrDefault(stageId, 0L));
     }

@@ -27,7 +27,6 @@ public sealed interface CoordinatorMessage {
                     Preload.class,
                     AdvancePreload.class,
                     Reply.class,
-                    WarmUp.class,
                     Refused.class));
 
     /** Ends the session. */
@@ -109,9 +108,6 @@ public sealed interface CoordinatorMessage {
     record AdvancePreload(long jobId, long watermark) implements CoordinatorMessage {}
 
     record PreloadedKeyGroup(int loopIndex, int stageId, int keyGroup) {}
-
-    /** Makes a spare worker run a sample of the job's input and discard the results, so that its code is compiled. */
-    record WarmUp(Deployment deployment) implements CoordinatorMessage {}
 
     /**
      * Answers a request of a log node.

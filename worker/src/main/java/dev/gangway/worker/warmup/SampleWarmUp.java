@@ -15,7 +15,7 @@ import dev.gangway.worker.task.MemberScheduler;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ public final class SampleWarmUp {
     private final ByteBufAllocator allocator;
     private final Duration duration;
     private final long memoryLimitBytes;
-    private final LongConsumer completionListener;
+    private final CompletableFuture<Long> completion = new CompletableFuture<>();
     private JobSpec job = SampleJobs.createDefaultJob();
     private @Nullable WarmUpRun run;
     private long deadlineNs;
@@ -45,19 +45,12 @@ public final class SampleWarmUp {
     /**
      * @param loop serves nothing else; an error of the warm-up escapes to it
      * @param memoryLimitBytes the worker's limit, of which the warm-up uses at most an eighth
-     * @param completionListener receives the number of processed records, once {@code loop} is no longer needed
      */
-    public SampleWarmUp(
-            EventLoop loop,
-            ByteBufAllocator allocator,
-            Duration duration,
-            long memoryLimitBytes,
-            LongConsumer completionListener) {
+    public SampleWarmUp(EventLoop loop, ByteBufAllocator allocator, Duration duration, long memoryLimitBytes) {
         this.loop = loop;
         this.allocator = allocator;
         this.duration = duration;
         this.memoryLimitBytes = memoryLimitBytes;
-        this.completionListener = completionListener;
     }
 
     public void start() {
@@ -84,6 +77,11 @@ public final class SampleWarmUp {
         });
     }
 
+    /** Completes with the number of processed records once the loop is no longer needed. Its owner completes it after an error. */
+    public CompletableFuture<Long> getCompletion() {
+        return completion;
+    }
+
     public boolean isStopped() {
         return stopped;
     }
@@ -102,15 +100,13 @@ public final class SampleWarmUp {
         long remainingNs = deadlineNs - loop.getNanoTime();
         if (!stopped && remainingNs > 0) {
             Deployment deployment = SampleJobs.createDeployment(job);
-            WarmUpRun nextRun = new WarmUpRun(createServices(deployment), deployment, remainingNs);
-            nextRun.addCompletionListener(() -> {
-                recordCount += nextRun.countRecords();
+            run = new WarmUpRun(createServices(deployment), deployment, remainingNs, runRecordCount -> {
+                recordCount += runRecordCount;
                 startNextRun();
             });
-            run = nextRun;
         } else if (stopped || hasRealJob) {
             stopped = true;
-            completionListener.accept(recordCount);
+            completion.complete(recordCount);
         }
     }
 

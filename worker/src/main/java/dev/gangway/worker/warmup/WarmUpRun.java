@@ -3,7 +3,6 @@ package dev.gangway.worker.warmup;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.state.KeyGroupReplica;
@@ -11,27 +10,25 @@ import dev.gangway.worker.state.ReplicaStore;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * Runs a private group that starts with empty state and whose results are discarded, so that the tasks' code is loaded
  * and compiled before a real group waits for it. The run takes the coordinator's role, and all its members share one
  * event loop.
  */
-public final class WarmUpRun {
-    private static final int KEY_GROUP_COUNT = 4;
+final class WarmUpRun {
     private static final int MAX_EPOCH_COUNT = 600;
     private static final long MAX_RECORD_COUNT = 300_000;
     private static final long EPOCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
-    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
 
     private final EventLoop loop;
     private final List<Member> members = new ArrayList<>();
     private final long attempt;
-    private final List<Runnable> completionListeners = new ArrayList<>();
+    private final LongConsumer completionListener;
     private final EventLoop.Timer timeoutTimer;
     private long epoch;
     private long watermark;
@@ -46,7 +43,9 @@ public final class WarmUpRun {
     }
 
     /** Starts the run. {@code memberServices} has one element for each member of {@code deployment}. */
-    WarmUpRun(List<LoopServices> memberServices, Deployment deployment, long timeoutNs) {
+    WarmUpRun(
+            List<LoopServices> memberServices, Deployment deployment, long timeoutNs, LongConsumer completionListener) {
+        this.completionListener = completionListener;
         loop = memberServices.get(0).loop();
         attempt = deployment.attempt();
         watermark = deployment.base().watermark();
@@ -63,26 +62,14 @@ public final class WarmUpRun {
         prepareNextEpoch();
     }
 
-    /**
-     * Runs one real input partition through a group of one member, which writes nothing. {@code running} has committed
-     * an epoch, and has no member on the loop of {@code services}.
-     */
-    public static WarmUpRun replayInput(LoopServices services, Deployment running, Deployment.Member self) {
-        return new WarmUpRun(List.of(services), buildPrivateDeployment(running, self), TIMEOUT_NS);
-    }
-
-    public void addCompletionListener(Runnable listener) {
-        completionListeners.add(listener);
-    }
-
     /** The records that the sources have pushed. */
-    public long countRecords() {
+    private long countRecords() {
         return members.stream()
                 .mapToLong(member -> member.tasks().readMetrics(0).recordCount())
                 .sum();
     }
 
-    public void finishRun() {
+    void finishRun() {
         if (!finished) {
             finished = true;
             timeoutTimer.cancel();
@@ -90,7 +77,7 @@ public final class WarmUpRun {
                 member.tasks().close();
                 member.state().close();
             }
-            completionListeners.forEach(Runnable::run);
+            completionListener.accept(countRecords());
         }
     }
 
@@ -125,44 +112,5 @@ public final class WarmUpRun {
         durableWatermark = Watermarks.MAX;
         pendingReportCount = members.size();
         members.forEach(member -> member.tasks().prepareEpoch(request));
-    }
-
-    private static Deployment buildPrivateDeployment(Deployment running, Deployment.Member self) {
-        JobSpec spec = running.spec();
-        int[] partitionOwners = new int[running.partitionOwners().length];
-        Arrays.fill(partitionOwners, 1, partitionOwners.length, Deployment.NO_MEMBER);
-        Deployment.CommittedEpoch base = running.base();
-        return new Deployment(
-                running.jobId(),
-                running.attempt(),
-                new JobSpec(
-                        spec.name(),
-                        1,
-                        1,
-                        KEY_GROUP_COUNT,
-                        spec.source(),
-                        spec.deduplicate(),
-                        spec.windows(),
-                        spec.exceptionsTopic()),
-                List.of(self),
-                running.inputTopicId(),
-                Deployment.NO_TOPIC,
-                partitionOwners,
-                new int[KEY_GROUP_COUNT],
-                running.stages().stream()
-                        .map(stage -> new Deployment.Stage(
-                                stage.stageId(),
-                                Deployment.NO_TOPIC,
-                                Deployment.NO_TOPIC,
-                                stage.historyStart(),
-                                new int[KEY_GROUP_COUNT],
-                                new int[0]))
-                        .toList(),
-                running.topologyVersion(),
-                running.fence(),
-                running.barrierIntervalMs(),
-                Deployment.Bounds.UNBOUNDED,
-                new Deployment.CommittedEpoch(
-                        base.attempt(), base.epoch(), base.watermark(), base.checkpoints(), List.of()));
     }
 }

@@ -6,7 +6,6 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.Simulator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +23,8 @@ class SampleWarmUpTest {
 
     private final Simulator simulator = new Simulator(1);
     private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
-    private final List<Long> recordCounts = new ArrayList<>();
     private final SampleWarmUp warmUp = new SampleWarmUp(
-            simulator.addHost("worker").start().createEnvironment().loop(),
-            allocator,
-            DURATION,
-            1L << 30,
-            recordCounts::add);
+            simulator.addHost("worker").start().createEnvironment().loop(), allocator, DURATION, 1L << 30);
 
     static Stream<JobSpec> listJobs() {
         JobSpec.Deduplicate deduplicate = new JobSpec.Deduplicate("id", 300_000, null);
@@ -47,7 +41,7 @@ class SampleWarmUpTest {
         warmUp.adoptJob(job);
         simulator.runFor(DURATION.multipliedBy(2));
 
-        assertThat(recordCounts).hasSize(1).allMatch(count -> count > 10_000);
+        assertThat(warmUp.getCompletion()).isCompletedWithValueMatching(count -> count > 10_000);
         assertThat(warmUp.isStopped()).isTrue();
         assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
@@ -56,11 +50,11 @@ class SampleWarmUpTest {
     void waitsForARealJobAfterTheDefaultJob() {
         warmUp.start();
         simulator.runFor(DURATION.multipliedBy(2));
-        assertThat(recordCounts).isEmpty();
+        assertThat(warmUp.getCompletion()).isNotDone();
 
         warmUp.stop();
         simulator.runFor(Duration.ofMillis(1));
-        assertThat(recordCounts).hasSize(1).allMatch(count -> count > 10_000);
+        assertThat(warmUp.getCompletion()).isCompletedWithValueMatching(count -> count > 10_000);
     }
 
     @Test
@@ -69,12 +63,12 @@ class SampleWarmUpTest {
         simulator.runFor(Duration.ofMillis(50));
         warmUp.stop();
         simulator.runFor(Duration.ofMillis(1));
-        assertThat(recordCounts).hasSize(1);
+        assertThat(warmUp.getCompletion()).isDone();
 
         warmUp.adoptJob(SampleJobs.createDefaultJob());
         warmUp.stop();
         simulator.runFor(DURATION.multipliedBy(2));
-        assertThat(recordCounts).hasSize(1);
+        assertThat(warmUp.isStopped()).isTrue();
     }
 
     private static JobSpec.Window createWindow(long slideMs, JobSpec.Emit emit) {
