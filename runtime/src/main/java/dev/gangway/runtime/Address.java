@@ -1,7 +1,14 @@
 package dev.gangway.runtime;
 
-/** A TCP endpoint. */
+/** A TCP endpoint. An IPv6 literal has brackets only in the text form, {@code [::1]:9092}. */
 public record Address(String host, int port) {
+    public Address {
+        // A decoded message may lack the host; its receiver reports that.
+        if (host != null && host.startsWith("[") && host.endsWith("]")) {
+            host = host.substring(1, host.length() - 1);
+        }
+    }
+
     /** Parses {@code HOST:PORT}. */
     public static Address parseAddress(String text) {
         int separatorIndex = text.lastIndexOf(':');
@@ -14,6 +21,6 @@ public record Address(String host, int port) {
 
     @Override
     public String toString() {
-        return host + ":" + port;
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 }

@@ -71,6 +71,10 @@ final class NodeMessageValidator {
             return request.consumerGroup() != null && hasNoNull(request.offsets());
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             return request.consumerGroup() != null;
+        } else if (message instanceof NodeMessage.ListGroups request) {
+            return request.previousName() != null;
+        } else if (message instanceof NodeMessage.DeleteGroup request) {
+            return request.consumerGroup() != null;
         } else if (message instanceof NodeMessage.StoreMembership request) {
             return isName(request.consumerGroup()) && isValidMembership(request.membership());
         }
@@ -103,7 +107,10 @@ final class NodeMessageValidator {
                         membership.members(),
                         member -> isName(member.id())
                                 && member.clientId() != null
-                                && member.subscription() != null
+                                && hasNoNull(member.protocols())
+                                && member.protocols().stream()
+                                        .allMatch(
+                                                protocol -> protocol.name() != null && protocol.subscription() != null)
                                 && member.assignment() != null);
     }
 

@@ -4,6 +4,8 @@ import dev.gangway.protocol.control.GroupMembership;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,10 @@ final class GroupMemberships {
     @Nullable
     GroupMembership findMembership(String group) {
         return memberships.get(group);
+    }
+
+    Set<String> getGroupNames() {
+        return memberships.keySet();
     }
 
     void putMembership(String group, GroupMembership membership) {
@@ -49,7 +55,10 @@ final class GroupMemberships {
         for (GroupMembership.Member member : membership.members()) {
             size += BYTES_PER_MEMBER
                     + member.clientId().length()
-                    + member.subscription().length
+                    + Objects.toString(member.instanceId(), "").length()
+                    + member.protocols().stream()
+                            .mapToLong(protocol -> protocol.name().length() + protocol.subscription().length)
+                            .sum()
                     + member.assignment().length;
         }
         return size;

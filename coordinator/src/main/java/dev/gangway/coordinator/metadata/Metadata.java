@@ -11,10 +11,12 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ public final class Metadata {
     private final Map<Integer, ShardInfo> shards = new TreeMap<>();
     private final Map<Integer, Topic> topics = new TreeMap<>();
     private final Map<Long, Job> jobs = new TreeMap<>();
-    private final Map<String, GroupOffsets> consumerGroups = new TreeMap<>();
+    private final NavigableMap<String, GroupOffsets> consumerGroups = new TreeMap<>();
     private final GroupMemberships groupMemberships = new GroupMemberships();
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
     private final RequestRecords requests = new RequestRecords();
@@ -283,6 +285,18 @@ public final class Metadata {
 
     public @Nullable GroupOffsets findConsumerGroup(String name) {
         return consumerGroups.get(name);
+    }
+
+    /** The first {@code maxCount} groups after {@code previousName} that have offsets or members, in order. */
+    public List<String> listGroupNames(String previousName, int maxCount) {
+        return Stream.concat(
+                        consumerGroups.tailMap(previousName, false).keySet().stream()
+                                .limit(maxCount),
+                        groupMemberships.getGroupNames().stream().filter(name -> name.compareTo(previousName) > 0))
+                .distinct()
+                .sorted()
+                .limit(maxCount)
+                .toList();
     }
 
     public @Nullable GroupMembership findGroupMembership(String name) {

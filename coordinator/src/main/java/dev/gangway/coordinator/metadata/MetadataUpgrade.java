@@ -33,6 +33,7 @@ final class MetadataUpgrade {
                         .putArray("formerSchemas");
             }
             JobUpgrade.convertJobs(record);
+            record.findParents("protocolName").forEach(MetadataUpgrade::convertMembership);
             record.findParents("retentionBytes")
                     .forEach(topic -> ((ObjectNode) topic).put("partitionRetentionBytes", TopicInfo.UNLIMITED));
             record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putArray("outputRetentions"));
@@ -47,6 +48,17 @@ final class MetadataUpgrade {
                     ((ObjectNode) parent).put("schemaDeclared", false);
                 }
             }
+        }
+    }
+
+    /** A member had only the subscription for the group's protocol. */
+    private static void convertMembership(JsonNode membership) {
+        for (JsonNode element : membership.path("members")) {
+            ObjectNode member = (ObjectNode) element;
+            ObjectNode protocol =
+                    member.putNull("instanceId").putArray("protocols").addObject();
+            protocol.set("name", membership.get("protocolName"));
+            protocol.set("subscription", member.remove("subscription"));
         }
     }
 }

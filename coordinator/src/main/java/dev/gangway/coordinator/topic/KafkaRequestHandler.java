@@ -13,6 +13,8 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.GroupListing;
+import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +52,10 @@ public final class KafkaRequestHandler {
             executeRequest(session, request.requestId(), () -> commitOffsets(request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request));
+        } else if (message instanceof NodeMessage.ListGroups request) {
+            executeRequest(session, request.requestId(), List::of, () -> listGroups(request));
+        } else if (message instanceof NodeMessage.DeleteGroup request) {
+            executeRequest(session, request.requestId(), () -> deleteGroup(request.consumerGroup()));
         } else if (message instanceof NodeMessage.StoreMembership request) {
             executeRequest(
                     session,
@@ -188,6 +194,29 @@ public final class KafkaRequestHandler {
                 Reply.Status.OK,
                 "",
                 group == null ? List.of() : group.offsets(),
-                store.getCommitted().findGroupMembership(request.consumerGroup()));
+                store.getCommitted().findGroupMembership(request.consumerGroup()),
+                List.of());
+    }
+
+    private Reply listGroups(NodeMessage.ListGroups request) {
+        Metadata metadata = store.getCommitted();
+        List<GroupListing> groups = metadata.listGroupNames(request.previousName(), GroupListing.PAGE_SIZE).stream()
+                .map(name -> {
+                    GroupMembership membership = metadata.findGroupMembership(name);
+                    return new GroupListing(
+                            name, membership == null ? "" : membership.protocolType(), membership != null);
+                })
+                .toList();
+        return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups);
+    }
+
+    private List<Change> deleteGroup(String name) {
+        if (store.getProposed().findGroupMembership(name) != null) {
+            throw new AdminException(Kind.CONFLICT, "group=" + name + " has members");
+        }
+        if (store.getProposed().findConsumerGroup(name) == null) {
+            throw new AdminException(Kind.NOT_FOUND, "group=" + name + " does not exist");
+        }
+        return List.of(new Change.DeleteConsumerGroup(name));
     }
 }

@@ -11,7 +11,14 @@ class GroupMembershipsTest {
             7,
             "consumer",
             "range",
-            List.of(new GroupMembership.Member("id", "client", 1, 2, new byte[] {3}, new byte[] {4})));
+            List.of(new GroupMembership.Member(
+                    "id",
+                    null,
+                    "client",
+                    1,
+                    2,
+                    List.of(new GroupMembership.Protocol("range", new byte[] {3})),
+                    new byte[] {4})));
 
     private final Metadata metadata = new Metadata();
 

@@ -5,9 +5,11 @@ import dev.gangway.log.kafka.admin.MetadataHandler;
 import dev.gangway.log.kafka.admin.TopicAdminHandler;
 import dev.gangway.log.kafka.fetch.FetchHandler;
 import dev.gangway.log.kafka.fetch.ListOffsetsHandler;
+import dev.gangway.log.kafka.group.GroupAdminHandler;
 import dev.gangway.log.kafka.group.GroupRegistry;
 import dev.gangway.log.kafka.group.MembershipHandler;
-import dev.gangway.log.kafka.group.OffsetHandler;
+import dev.gangway.log.kafka.group.OffsetCommitHandler;
+import dev.gangway.log.kafka.group.OffsetFetchHandler;
 import dev.gangway.log.kafka.produce.ProduceHandler;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.ApiTable;
@@ -22,8 +24,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /**
  * Serves the Kafka wire protocol from a {@link PartitionService}.
  *
- * <p>The highest versions are the last ones without topic ids, client-side leader epoch validation and static group
- * membership. No consumer ever sees a record that is later truncated, so it has nothing to validate.
+ * <p>Every API is served in all its stable versions. No response has a leader epoch: no consumer ever sees a record that
+ * is later truncated, so it has nothing to validate.
  *
  * <p>Thread ownership: the log node's event loop.
  */
@@ -43,28 +45,32 @@ public final class KafkaEndpoint {
         TopicAdminHandler topicAdminHandler = new TopicAdminHandler(service, views, loop);
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);
-        OffsetHandler offsetHandler = new OffsetHandler(groups, service, views);
+        GroupAdminHandler groupAdminHandler = new GroupAdminHandler(groups, service);
+        MetadataHandler metadataHandler = new MetadataHandler(service, views, loop);
         ResponseBudget responses = new ResponseBudget(loop);
         fetchHandler = new FetchHandler(service, views, loop, responses);
 
         ApiTable apis = new ApiTable();
-        apis.addHandler(ApiKeys.PRODUCE, 8, produceHandler::handleProduce);
-        apis.addHandler(ApiKeys.INIT_PRODUCER_ID, 1, produceHandler::handleInitProducerId);
-        apis.addHandler(ApiKeys.FETCH, 11, fetchHandler::handleFetch);
-        apis.addHandler(ApiKeys.LIST_OFFSETS, 5, new ListOffsetsHandler(service, views)::handleListOffsets);
-        apis.addHandler(ApiKeys.METADATA, 8, new MetadataHandler(service, views, loop)::handleMetadata);
-        apis.addHandler(ApiKeys.CREATE_TOPICS, 4, topicAdminHandler::handleCreateTopics);
-        apis.addHandler(ApiKeys.DELETE_TOPICS, 5, topicAdminHandler::handleDeleteTopics);
-        apis.addHandler(ApiKeys.CREATE_PARTITIONS, 1, topicAdminHandler::handleCreatePartitions);
-        apis.addHandler(ApiKeys.DESCRIBE_CONFIGS, 2, new ConfigHandler(views)::handleDescribeConfigs);
-        apis.addHandler(ApiKeys.FIND_COORDINATOR, 2, membershipHandler::handleFindCoordinator);
-        apis.addHandler(ApiKeys.JOIN_GROUP, 4, membershipHandler::handleJoinGroup);
-        apis.addHandler(ApiKeys.SYNC_GROUP, 2, membershipHandler::handleSyncGroup);
-        apis.addHandler(ApiKeys.HEARTBEAT, 2, membershipHandler::handleHeartbeat);
-        apis.addHandler(ApiKeys.LEAVE_GROUP, 2, membershipHandler::handleLeaveGroup);
-        apis.addHandler(ApiKeys.DESCRIBE_GROUPS, 4, membershipHandler::handleDescribeGroups);
-        apis.addHandler(ApiKeys.OFFSET_COMMIT, 6, offsetHandler::handleOffsetCommit);
-        apis.addHandler(ApiKeys.OFFSET_FETCH, 5, offsetHandler::handleOffsetFetch);
+        apis.addHandler(ApiKeys.PRODUCE, produceHandler::handleProduce);
+        apis.addHandler(ApiKeys.INIT_PRODUCER_ID, produceHandler::handleInitProducerId);
+        apis.addHandler(ApiKeys.FETCH, fetchHandler::handleFetch);
+        apis.addHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(service, views)::handleListOffsets);
+        apis.addHandler(ApiKeys.METADATA, metadataHandler::handleMetadata);
+        apis.addHandler(ApiKeys.DESCRIBE_CLUSTER, metadataHandler::handleDescribeCluster);
+        apis.addHandler(ApiKeys.CREATE_TOPICS, topicAdminHandler::handleCreateTopics);
+        apis.addHandler(ApiKeys.DELETE_TOPICS, topicAdminHandler::handleDeleteTopics);
+        apis.addHandler(ApiKeys.CREATE_PARTITIONS, topicAdminHandler::handleCreatePartitions);
+        apis.addHandler(ApiKeys.DESCRIBE_CONFIGS, new ConfigHandler(views)::handleDescribeConfigs);
+        apis.addHandler(ApiKeys.FIND_COORDINATOR, membershipHandler::handleFindCoordinator);
+        apis.addHandler(ApiKeys.JOIN_GROUP, membershipHandler::handleJoinGroup);
+        apis.addHandler(ApiKeys.SYNC_GROUP, membershipHandler::handleSyncGroup);
+        apis.addHandler(ApiKeys.HEARTBEAT, membershipHandler::handleHeartbeat);
+        apis.addHandler(ApiKeys.LEAVE_GROUP, membershipHandler::handleLeaveGroup);
+        apis.addHandler(ApiKeys.DESCRIBE_GROUPS, groupAdminHandler::handleDescribeGroups);
+        apis.addHandler(ApiKeys.LIST_GROUPS, groupAdminHandler::handleListGroups);
+        apis.addHandler(ApiKeys.DELETE_GROUPS, groupAdminHandler::handleDeleteGroups);
+        apis.addHandler(ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, service, views)::handleOffsetCommit);
+        apis.addHandler(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(service, views)::handleOffsetFetch);
         server = new KafkaServer(environment, apis, service, responses);
     }
 

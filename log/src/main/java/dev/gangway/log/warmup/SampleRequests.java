@@ -4,6 +4,8 @@ import static dev.gangway.log.warmup.ScratchCluster.INPUT_TOPIC;
 import static dev.gangway.log.warmup.ScratchCluster.OUTPUT_TOPIC;
 import static dev.gangway.log.warmup.ScratchCluster.PARTITION_COUNT;
 
+import dev.gangway.log.kafka.topology.ClusterView;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
@@ -13,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -61,15 +64,15 @@ final class SampleRequests {
     /** What a Kafka client sends before its first batch. */
     List<ByteBuf> encodeHandshake() {
         return List.of(
-                encodeKafkaRequest(new ApiVersionsRequestData(), 3),
-                encodeKafkaRequest(new MetadataRequestData().setTopics(null), 8),
-                encodeKafkaRequest(new InitProducerIdRequestData().setTransactionalId(null), 1));
+                encodeKafkaRequest(new ApiVersionsRequestData()),
+                encodeKafkaRequest(new MetadataRequestData().setTopics(null)),
+                encodeKafkaRequest(new InitProducerIdRequestData().setTransactionalId(null)));
     }
 
     ByteBuf encodeProduce(int round, int producerIndex) {
         long producerId = (long) round / ROUNDS_PER_PRODUCER * PRODUCER_COUNT + producerIndex;
         ByteBuf batch = createBatch(producerId, round);
-        var topic = new ProduceRequestData.TopicProduceData().setName(INPUT_TOPIC.name());
+        var topic = new ProduceRequestData.TopicProduceData().setTopicId(createUuid(INPUT_TOPIC));
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             topic.partitionData()
                     .add(new ProduceRequestData.PartitionProduceData()
@@ -78,12 +81,12 @@ final class SampleRequests {
         }
         ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
         request.topicData().add(topic);
-        return encodeKafkaRequest(request, 8);
+        return encodeKafkaRequest(request);
     }
 
     /** Waits for the rows of {@code round}. */
     ByteBuf encodeKafkaFetch(int round) {
-        var topic = new FetchRequestData.FetchTopic().setTopic(OUTPUT_TOPIC.name());
+        var topic = new FetchRequestData.FetchTopic().setTopicId(createUuid(OUTPUT_TOPIC));
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             topic.partitions()
                     .add(new FetchRequestData.FetchPartition()
@@ -91,12 +94,10 @@ final class SampleRequests {
                             .setFetchOffset((long) round * RECORDS_PER_BATCH)
                             .setPartitionMaxBytes(MAX_FETCH_BYTES));
         }
-        return encodeKafkaRequest(
-                new FetchRequestData()
-                        .setMinBytes(getOutputBytes())
-                        .setMaxWaitMs(FETCH_TIMEOUT_MS)
-                        .setTopics(List.of(topic)),
-                11);
+        return encodeKafkaRequest(new FetchRequestData()
+                .setMinBytes(getOutputBytes())
+                .setMaxWaitMs(FETCH_TIMEOUT_MS)
+                .setTopics(List.of(topic)));
     }
 
     /** Reads the input of the previous round, and fails unless its batches were appended. */
@@ -149,10 +150,15 @@ final class SampleRequests {
         return template.setInt(RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(template, 0));
     }
 
-    private static ByteBuf encodeKafkaRequest(ApiMessage body, int version) {
+    private static ByteBuf encodeKafkaRequest(ApiMessage body) {
+        short version = ApiKeys.forId(body.apiKey()).latestVersion(false);
         RequestHeaderData header =
-                new RequestHeaderData().setRequestApiKey(body.apiKey()).setRequestApiVersion((short) version);
-        short headerVersion = ApiKeys.forId(body.apiKey()).requestHeaderVersion((short) version);
-        return Unpooled.wrappedBuffer(RequestUtils.serialize(header, headerVersion, body, (short) version));
+                new RequestHeaderData().setRequestApiKey(body.apiKey()).setRequestApiVersion(version);
+        short headerVersion = ApiKeys.forId(body.apiKey()).requestHeaderVersion(version);
+        return Unpooled.wrappedBuffer(RequestUtils.serialize(header, headerVersion, body, version));
+    }
+
+    private static Uuid createUuid(TopicInfo topic) {
+        return ClusterView.createTopicUuid(ScratchCluster.CLUSTER_ID, topic.id());
     }
 }

@@ -32,6 +32,8 @@ final class ScratchCluster {
 
     private static final List<LogNodeInfo> NODES = List.of(LEADER, createNodeInfo("follower", 1));
     private static final List<TopicInfo> TOPICS = List.of(INPUT_TOPIC, OUTPUT_TOPIC);
+    static final String CLUSTER_ID = "warm-up";
+
     private static final Address COORDINATOR_ADDRESS = new Address("coordinator", 1);
     private static final long JOB_ID = 1;
     private static final long SEGMENT_BYTES = 2 << 20;
@@ -103,7 +105,7 @@ final class ScratchCluster {
     private void publishAssignment() {
         List<ShardInfo> shards = TOPICS.stream().map(this::createShardInfo).toList();
         broadcastMessage(new CoordinatorMessage.LogAssignment(
-                new LogTopology("warm-up", 1, NODES, TOPICS, shards),
+                new LogTopology(CLUSTER_ID, 1, NODES, TOPICS, shards),
                 List.of(new JobFence(JOB_ID, FENCE, 0, false)),
                 List.of(),
                 List.of()));

@@ -8,12 +8,14 @@ import dev.gangway.protocol.cluster.TopicKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -23,6 +25,9 @@ import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.FencedInstanceIdException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,16 +120,87 @@ class ConsumerGroupTest {
         }
     }
 
+    @Test
+    void staticMemberRestartsWithoutARebalanceAndFencesItsPredecessor() throws Exception {
+        try (KafkaConsumer<String, String> first = subscribeStaticMember()) {
+            produceToEveryPartition("a");
+            pollRecords(first, PARTITION_COUNT);
+            first.commitSync();
+            fixture.stopNode(describeGroup().coordinator().id());
+            try (KafkaConsumer<String, String> second = subscribeStaticMember()) {
+                produceToEveryPartition("b");
+                assertThat(pollRecords(second, PARTITION_COUNT))
+                        .allMatch(record -> record.value().startsWith("b"));
+                assertThat(second.groupMetadata().generationId())
+                        .isEqualTo(first.groupMetadata().generationId());
+                // The client reports the second exception if its heartbeat thread is fenced during the commit.
+                assertThatThrownBy(first::commitSync)
+                        .isInstanceOfAny(FencedInstanceIdException.class, CommitFailedException.class);
+            }
+        }
+        assertThat(describeGroup().members())
+                .extracting(member -> member.groupInstanceId().orElseThrow())
+                .containsExactly("instance");
+        try (Admin admin = fixture.createAdmin()) {
+            admin.removeMembersFromConsumerGroup("group", new RemoveMembersFromConsumerGroupOptions())
+                    .all()
+                    .get();
+        }
+        assertThat(describeGroup().members()).isEmpty();
+    }
+
+    @Test
+    void keepsAllAssignorsOfAMemberWhenAnotherTopicIsCreated() throws Exception {
+        // The first member has the default assignors: range, then cooperative-sticky.
+        try (KafkaConsumer<String, String> first = subscribeConsumer(Map.of())) {
+            produceToEveryPartition("a");
+            pollRecords(first, PARTITION_COUNT);
+            fixture.cluster.addTopic("unrelated", TopicKind.INPUT, 1, 1000);
+            try (KafkaConsumer<String, String> second = subscribeConsumer(CooperativeStickyAssignor.class)) {
+                while (second.assignment().size() != 2) {
+                    second.poll(Duration.ofMillis(10));
+                    first.poll(Duration.ofMillis(10));
+                }
+                assertThat(describeGroup().partitionAssignor()).isEqualTo("cooperative-sticky");
+            }
+        }
+    }
+
+    @Test
+    void listsGroupsAndDeletesOnlyEmptyOnes() throws Exception {
+        try (Admin admin = fixture.createAdmin()) {
+            try (KafkaConsumer<String, String> consumer = subscribeConsumer(RangeAssignor.class)) {
+                produceToEveryPartition("a");
+                pollRecords(consumer, PARTITION_COUNT);
+                assertThat(listGroups(admin)).containsExactly("group Stable");
+                assertThatThrownBy(admin.deleteConsumerGroups(List.of("group")).all()::get)
+                        .hasCauseInstanceOf(GroupNotEmptyException.class);
+            }
+            assertThat(listGroups(admin)).containsExactly("group Empty");
+            admin.deleteConsumerGroups(List.of("group")).all().get();
+            assertThat(listGroups(admin)).isEmpty();
+            assertThatThrownBy(this::describeGroup).hasCauseInstanceOf(GroupIdNotFoundException.class);
+        }
+    }
+
+    private static List<String> listGroups(Admin admin) throws InterruptedException, ExecutionException {
+        return admin.listGroups().all().get().stream()
+                .map(group -> group.groupId() + " " + group.groupState().orElseThrow())
+                .toList();
+    }
+
+    private KafkaConsumer<String, String> subscribeStaticMember() {
+        return subscribeConsumer(Map.of("group.instance.id", "instance", "enable.auto.commit", false));
+    }
+
     private KafkaConsumer<String, String> subscribeConsumer(Class<?> assignor) {
-        KafkaConsumer<String, String> consumer = fixture.createConsumer(Map.of(
-                "group.id",
-                "group",
-                "heartbeat.interval.ms",
-                100,
-                "fetch.max.wait.ms",
-                100,
-                "partition.assignment.strategy",
-                assignor.getName()));
+        return subscribeConsumer(Map.of("partition.assignment.strategy", assignor.getName()));
+    }
+
+    private KafkaConsumer<String, String> subscribeConsumer(Map<String, Object> overrides) {
+        Map<String, Object> config = new HashMap<>(overrides);
+        config.putAll(Map.of("group.id", "group", "heartbeat.interval.ms", 100, "fetch.max.wait.ms", 100));
+        KafkaConsumer<String, String> consumer = fixture.createConsumer(config);
         consumer.subscribe(List.of("events"));
         return consumer;
     }

@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.RecordBatches;
@@ -17,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.record.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 
 /** The log and the coordinator of several nodes, in memory. Each topic is one shard, with the topic's id. */
 final class InMemoryCluster {
@@ -107,10 +113,19 @@ final class InMemoryCluster {
                             .put(List.of(offset.topicId(), offset.partition()), offset));
         } else if (message instanceof NodeMessage.StoreMembership store) {
             memberships.put(store.consumerGroup(), store.membership());
+            memberships.values().removeIf(stored -> stored.members().isEmpty());
         } else if (message instanceof NodeMessage.FetchOffsets fetch) {
             List<ConsumerOffset> committed = List.copyOf(
                     offsets.getOrDefault(fetch.consumerGroup(), Map.of()).values());
-            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()));
+            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()), List.of());
+        } else if (message instanceof NodeMessage.DeleteGroup delete) {
+            status = offsets.remove(delete.consumerGroup()) == null ? Reply.Status.NOT_FOUND : status;
+        } else if (message instanceof NodeMessage.ListGroups) {
+            Map<String, GroupListing> groups = new TreeMap<>();
+            offsets.keySet().forEach(name -> groups.put(name, new GroupListing(name, "", false)));
+            memberships.forEach(
+                    (name, stored) -> groups.put(name, new GroupListing(name, stored.protocolType(), true)));
+            return new Reply(0, status, "", List.of(), null, List.copyOf(groups.values()));
         }
         return new Reply(0, status, status.name(), List.of());
     }
@@ -133,6 +148,17 @@ final class InMemoryCluster {
         batch.release();
         shardListeners.forEach(listener -> listener.accept(topicId));
         return baseOffset;
+    }
+
+    /** Appends a batch as a job does, with a timestamp for each record, to partition 0. */
+    synchronized void appendRows(int topicId, long... timestampsMs) {
+        Partition partition = getPartition(topicId, 0);
+        SimpleRecord[] rows = Arrays.stream(timestampsMs)
+                .mapToObj(timestampMs -> new SimpleRecord(timestampMs, new byte[1]))
+                .toArray(SimpleRecord[]::new);
+        MemoryRecords batch = MemoryRecords.withRecords(partition.endOffset, Compression.NONE, rows);
+        partition.batches.put(partition.endOffset, Utils.toArray(batch.buffer()));
+        partition.endOffset += rows.length;
     }
 
     private static final class Partition {

@@ -15,9 +15,12 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -26,11 +29,13 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.AfterEach;
@@ -176,6 +181,51 @@ class JavaClientTest {
             consumer.seek(PARTITION, 5);
             assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30)))
                     .isInstanceOf(OffsetOutOfRangeException.class);
+        }
+    }
+
+    @Test
+    void findsTheFirstRecordAtOrAfterATimeInsideABatch() throws Exception {
+        fixture.cluster.appendRows(2, 10, 20, 20, 30);
+        fixture.cluster.appendRows(2, 40, 60, 50, 60);
+        TopicPartition counts = new TopicPartition("counts", 0);
+        try (Admin admin = fixture.createAdmin()) {
+            List<String> results = new ArrayList<>();
+            for (OffsetSpec spec : List.of(
+                    OffsetSpec.forTimestamp(0),
+                    OffsetSpec.forTimestamp(11),
+                    OffsetSpec.forTimestamp(30),
+                    OffsetSpec.forTimestamp(31),
+                    OffsetSpec.forTimestamp(50),
+                    OffsetSpec.forTimestamp(61),
+                    OffsetSpec.maxTimestamp(),
+                    OffsetSpec.earliestLocal(),
+                    OffsetSpec.latestTiered())) {
+                ListOffsetsResultInfo result = admin.listOffsets(Map.of(counts, spec))
+                        .partitionResult(counts)
+                        .get();
+                results.add(result.offset() + "@" + result.timestamp());
+            }
+            assertThat(results)
+                    .containsExactly("0@10", "1@20", "3@30", "4@40", "5@60", "-1@-1", "5@60", "0@-1", "-1@-1");
+        }
+    }
+
+    @Test
+    void identifiesTopicsById() throws Exception {
+        try (Admin admin = fixture.createAdmin()) {
+            CreateTopicsResult creation = admin.createTopics(List.of(new NewTopic("new", 4, (short) 3)));
+            assertThat(creation.numPartitions("new").get()).isEqualTo(4);
+            TopicCollection.TopicIdCollection ids =
+                    TopicCollection.ofTopicIds(List.of(creation.topicId("new").get()));
+            assertThat(admin.describeTopics(ids).allTopicIds().get().values())
+                    .extracting(TopicDescription::name)
+                    .containsExactly("new");
+            admin.deleteTopics(ids).all().get();
+            admin.createTopics(List.of(new NewTopic("new", 4, (short) 3))).all().get();
+            assertThatThrownBy(admin.deleteTopics(ids).all()::get).hasCauseInstanceOf(UnknownTopicIdException.class);
+            assertThatThrownBy(admin.describeTopics(ids).allTopicIds()::get)
+                    .hasCauseInstanceOf(UnknownTopicIdException.class);
         }
     }
 

@@ -2,23 +2,31 @@ package dev.gangway.log.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.simulatedruntime.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -30,6 +38,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -42,6 +51,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +63,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WireProtocolTest {
     private static final Address ADDRESS = new Address("log", 9092);
     private static final int PARTITION_COUNT = 600;
+    private static final Uuid TOPIC_UUID = ClusterView.createTopicUuid("test-cluster", 1);
+    private static final List<ApiMessage> VALID_REQUESTS = createValidRequests();
 
     private final Simulator simulator = new Simulator(1);
     private final InMemoryCluster cluster = new InMemoryCluster();
@@ -221,7 +233,52 @@ class WireProtocolTest {
         waitForResponses(client, 1);
         ApiVersionsResponseData response = client.takeResponse(ApiVersionsResponseData.class);
         assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-        assertThat(response.apiKeys()).isNotEmpty().allMatch(api -> api.minVersion() == 0);
+        assertThat(response.apiKeys().find(ApiKeys.API_VERSIONS.id).maxVersion())
+                .isEqualTo((short) 4);
+    }
+
+    @Test
+    void servesEveryAdvertisedVersion() {
+        List<String> ranges = new ArrayList<>();
+        for (ApiVersion api : listVersions()) {
+            ApiKeys key = ApiKeys.forId(api.apiKey());
+            ranges.add(key.name + " " + api.minVersion() + "-" + api.maxVersion());
+            for (int version = key == ApiKeys.PRODUCE ? 3 : api.minVersion(); version <= api.maxVersion(); version++) {
+                RawClient client = connectClient();
+                client.sendRequest(findValidRequest(key, version), version);
+                simulator.runUntil(() -> client.getResponseCount() == 1, Duration.ofMinutes(1));
+                assertThat(client.takeResponse(ApiMessage.class).apiKey()).isEqualTo(key.id);
+            }
+        }
+        assertThat(String.join(", ", ranges))
+                .isEqualTo(
+                        "Produce 0-13, Fetch 4-18, ListOffsets 1-11, Metadata 0-13, OffsetCommit 2-10, OffsetFetch 1-10, "
+                                + "FindCoordinator 0-6, JoinGroup 0-9, Heartbeat 0-4, LeaveGroup 0-5, SyncGroup 0-5, "
+                                + "DescribeGroups 0-6, ListGroups 0-5, ApiVersions 0-4, CreateTopics 2-7, DeleteTopics 1-6, "
+                                + "InitProducerId 0-5, DescribeConfigs 1-4, CreatePartitions 0-3, DeleteGroups 0-2, DescribeCluster 0-2");
+    }
+
+    @Test
+    void keepsAStaticMemberThatMissesARebalanceUntilItsSessionExpires() {
+        RawClient first = connectClient();
+        String firstId = sendAndReceive(first, createJoin().setGroupInstanceId("a"), 9, JoinGroupResponseData.class)
+                .memberId();
+        sendAndReceive(first, createSync(firstId, 1), 5, SyncGroupResponseData.class);
+        RawClient second = connectClient();
+        second.sendRequest(createJoin().setGroupInstanceId("b"), 9);
+        for (int index = 0; index < 4; index++) {
+            sendAndReceive(first, createHeartbeat(firstId, 1), 4, HeartbeatResponseData.class);
+            simulator.runFor(Duration.ofSeconds(2));
+        }
+        JoinGroupResponseData join = second.takeResponse(JoinGroupResponseData.class);
+        assertThat(join.leader()).isEqualTo(join.memberId());
+        assertThat(join.members())
+                .extracting(member -> member.groupInstanceId())
+                .containsExactly("b", "a");
+        HeartbeatRequestData impostor = createHeartbeat(firstId, 2).setGroupInstanceId("b");
+        assertThat(sendAndReceive(first, impostor, 4, HeartbeatResponseData.class)
+                        .errorCode())
+                .isEqualTo(Errors.FENCED_INSTANCE_ID.code());
     }
 
     @Test
@@ -266,18 +323,15 @@ class WireProtocolTest {
     @Test
     void malformedRequestsAffectNoOtherConnection() {
         RawClient validClient = connectClient();
-        ApiVersionsResponseData versions =
-                sendAndReceive(validClient, new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
-        List<ApiMessage> validRequests = createValidRequests();
-        assertThat(validRequests).hasSameSizeAs(versions.apiKeys());
+        List<ApiVersion> apis = listVersions();
         Random random = new Random(1);
         RawClient fuzzer = connectClient();
         int closeCount = 0;
         for (int round = 0; round < Integer.getInteger("fuzzRounds", 10_000); round++) {
-            ApiMessage request = validRequests.get(random.nextInt(validRequests.size()));
-            int version = random.nextInt(
-                    ApiKeys.forId(request.apiKey()).oldestVersion(),
-                    versions.apiKeys().find(request.apiKey()).maxVersion() + 1);
+            ApiVersion api = apis.get(random.nextInt(apis.size()));
+            ApiKeys key = ApiKeys.forId(api.apiKey());
+            int version = random.nextInt(key.oldestVersion(), api.maxVersion() + 1);
+            ApiMessage request = findValidRequest(key, version);
             fuzzer.sendFrame(mutateBytes(fuzzer.encodeRequest(request, version), random));
             simulator.runFor(Duration.ofMillis(20));
             closeCount += fuzzer.isClosed() ? 1 : 0;
@@ -311,6 +365,32 @@ class WireProtocolTest {
         };
     }
 
+    private List<ApiVersion> listVersions() {
+        return List.copyOf(
+                sendAndReceive(connectClient(), new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class)
+                        .apiKeys());
+    }
+
+    /** The last of the valid requests that {@code version} can encode. */
+    private static ApiMessage findValidRequest(ApiKeys key, int version) {
+        ApiMessage found = null;
+        for (ApiMessage request : VALID_REQUESTS) {
+            if (request.apiKey() == key.id && canEncode(request, (short) version)) {
+                found = request;
+            }
+        }
+        return Objects.requireNonNull(found, key + " version=" + version);
+    }
+
+    private static boolean canEncode(ApiMessage request, short version) {
+        try {
+            MessageUtil.toByteBufferAccessor(request, version);
+            return true;
+        } catch (UnsupportedVersionException e) {
+            return false;
+        }
+    }
+
     private static List<ApiMessage> createValidRequests() {
         CreateTopicsRequestData createTopics = new CreateTopicsRequestData();
         CreateTopicsRequestData.CreatableTopic topic = new CreateTopicsRequestData.CreatableTopic()
@@ -330,7 +410,9 @@ class WireProtocolTest {
                 fetch,
                 new InitProducerIdRequestData().setTransactionalId(null),
                 new MetadataRequestData()
-                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("new"))),
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic()
+                                .setName("new")
+                                .setTopicId(new Uuid(1, 1)))),
                 new ListOffsetsRequestData()
                         .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
                                 .setName("events")
@@ -351,13 +433,31 @@ class WireProtocolTest {
                 new OffsetCommitRequestData()
                         .setGroupId("other")
                         .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setTopicId(TOPIC_UUID)
                                 .setName("events")
                                 .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))),
                 new OffsetFetchRequestData()
                         .setGroupId("other")
                         .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
                                 .setName("events")
-                                .setPartitionIndexes(List.of(0)))));
+                                .setPartitionIndexes(List.of(0)))),
+                new OffsetFetchRequestData()
+                        .setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                                .setGroupId("other")
+                                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                                        .setName("events")
+                                        .setTopicId(TOPIC_UUID)
+                                        .setPartitionIndexes(List.of(0)))))),
+                new FindCoordinatorRequestData().setCoordinatorKeys(List.of("group")),
+                createJoin().setGroupInstanceId("instance"),
+                new LeaveGroupRequestData()
+                        .setGroupId("group")
+                        .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setGroupInstanceId("instance"))),
+                new DeleteTopicsRequestData()
+                        .setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setName("new"))),
+                new ListGroupsRequestData(),
+                new DeleteGroupsRequestData().setGroupsNames(List.of("other")),
+                new DescribeClusterRequestData());
     }
 
     private static ProduceRequestData createProduce(int acks, int partition, int valueBytes) {
@@ -366,6 +466,7 @@ class WireProtocolTest {
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
                         .setName("events")
+                        .setTopicId(TOPIC_UUID)
                         .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
                                 .setIndex(partition)
                                 .setRecords(records))));
@@ -381,8 +482,10 @@ class WireProtocolTest {
         return new FetchRequestData()
                 .setMinBytes(1)
                 .setMaxWaitMs(30_000)
-                .setTopics(List.of(
-                        new FetchRequestData.FetchTopic().setTopic("events").setPartitions(partitions)));
+                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                        .setTopic("events")
+                        .setTopicId(TOPIC_UUID)
+                        .setPartitions(partitions)));
     }
 
     private static JoinGroupRequestData createJoin() {

@@ -114,16 +114,18 @@ public sealed interface CoordinatorMessage {
      *
      * @param offsets the result of {@link NodeMessage.FetchOffsets}; otherwise empty
      * @param membership with {@link NodeMessage.FetchOffsets}, the group's stored membership, if it has members
+     * @param groups the result of {@link NodeMessage.ListGroups}; otherwise empty
      */
     record Reply(
             long requestId,
             Status status,
             String detail,
             List<ConsumerOffset> offsets,
-            @Nullable GroupMembership membership)
+            @Nullable GroupMembership membership,
+            List<GroupListing> groups)
             implements CoordinatorMessage {
         public Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets) {
-            this(requestId, status, detail, offsets, null);
+            this(requestId, status, detail, offsets, null, List.of());
         }
 
         public enum Status {

@@ -1,6 +1,7 @@
 package dev.gangway.protocol.control;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last completed rebalance of a consumer group. With it another log node continues the group without a rebalance,
@@ -9,12 +10,30 @@ import java.util.List;
  * @param members empty once the last member has left; the first is the leader
  */
 public record GroupMembership(int generation, String protocolType, String protocolName, List<Member> members) {
-    /** The subscription and the assignment are opaque to the cluster. */
+    /**
+     * The subscriptions and the assignment are opaque to the cluster.
+     *
+     * @param instanceId null unless the member is static
+     * @param protocols all that the member supports, in its order of preference
+     */
     public record Member(
             String id,
+            @Nullable String instanceId,
             String clientId,
             int sessionTimeoutMs,
             int rebalanceTimeoutMs,
-            byte[] subscription,
-            byte[] assignment) {}
+            List<Protocol> protocols,
+            byte[] assignment) {
+        /** Empty if the member does not support {@code protocolName}. */
+        public byte[] getSubscription(String protocolName) {
+            return protocols.stream()
+                    .filter(protocol -> protocol.name().equals(protocolName))
+                    .map(Protocol::subscription)
+                    .findFirst()
+                    .orElse(new byte[0]);
+        }
+    }
+
+    /** For a consumer, an assignor. */
+    public record Protocol(String name, byte[] subscription) {}
 }

@@ -32,6 +32,8 @@ public sealed interface NodeMessage {
                     FetchOffsets.class,
                     DeleteTopic.class,
                     StoreMembership.class,
+                    ListGroups.class,
+                    DeleteGroup.class,
                     Reconnecting.class,
                     Restored.class,
                     RedirectReport.class));
@@ -205,4 +207,10 @@ public sealed interface NodeMessage {
 
     /** Replaces the membership that {@link FetchOffsets} returns. */
     record StoreMembership(long requestId, String consumerGroup, GroupMembership membership) implements NodeMessage {}
+
+    /** Requests the next {@link GroupListing#PAGE_SIZE} consumer groups after {@code previousName}, ordered by name. */
+    record ListGroups(long requestId, String previousName) implements NodeMessage {}
+
+    /** Deletes the committed offsets of a group without members. */
+    record DeleteGroup(long requestId, String consumerGroup) implements NodeMessage {}
 }

@@ -11,7 +11,6 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** Handles DescribeConfigs. Only topics have entries. */
 public final class ConfigHandler {
@@ -43,14 +42,12 @@ public final class ConfigHandler {
         List<String> requestedNames = resource.configurationKeys();
         TopicConfigs.describeConfigs(topic).forEach((name, value) -> {
             if (requestedNames == null || requestedNames.isEmpty() || requestedNames.contains(name)) {
-                boolean fixed = TopicConfigs.isFixed(name);
                 result.configs()
                         .add(new DescribeConfigsResourceResult()
                                 .setName(name)
                                 .setValue(value)
-                                .setReadOnly(fixed)
-                                .setConfigSource(
-                                        (fixed ? ConfigSource.DEFAULT_CONFIG : ConfigSource.TOPIC_CONFIG).id()));
+                                .setReadOnly(TopicConfigs.isFixed(name))
+                                .setConfigSource(TopicConfigs.getSource(name).id()));
             }
         });
         return result;

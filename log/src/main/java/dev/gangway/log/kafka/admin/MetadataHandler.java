@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
@@ -9,7 +10,14 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -19,7 +27,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Handles Metadata. Dead nodes are not listed, so that clients stop connecting to them. Every node names itself as the
+ * Handles Metadata and DescribeCluster. Dead nodes are not listed, so that clients stop connecting to them. Every node names itself as the
  * controller, since every node forwards admin requests. No topic is created on demand.
  */
 public final class MetadataHandler {
@@ -27,6 +35,9 @@ public final class MetadataHandler {
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(750);
 
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** The first version of a Metadata response in which a topic's name may be null. */
+    private static final int NULL_NAME_VERSION = 12;
 
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -42,13 +53,36 @@ public final class MetadataHandler {
         answerAfterFailover(request, loop.getNanoTime() + MAX_DELAY_NS);
     }
 
+    public void handleDescribeCluster(KafkaRequest<DescribeClusterRequestData> request) {
+        ClusterView view = views.getView();
+        DescribeClusterResponseData response = new DescribeClusterResponseData().setClusterId(view.getClusterId());
+        if (request.getBody().endpointType() != EndpointType.BROKER.id()) {
+            response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+                    .setErrorMessage("a log node is a broker; use bootstrap.servers");
+        }
+        for (LogNodeInfo node : view.getLiveNodes()) {
+            response.brokers()
+                    .add(new DescribeClusterBroker()
+                            .setBrokerId(node.brokerId())
+                            .setHost(node.kafkaAddress().host())
+                            .setPort(node.kafkaAddress().port()));
+            if (view.isLocal(node)) {
+                response.setControllerId(node.brokerId());
+            }
+        }
+        if (request.getBody().includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
+        }
+        request.sendResponse(response);
+    }
+
     /** A prompt answer would name the failed leader, and the client would back off or keep that until its next send. */
     private void answerAfterFailover(KafkaRequest<MetadataRequestData> request, long deadlineNs) {
         ClusterView view = views.getView();
         List<MetadataRequestTopic> requested = request.getBody().topics();
         boolean failingOver = requested != null
                 && requested.stream()
-                        .map(topic -> view.findTopic(topic.name()))
+                        .map(topic -> view.findTopic(topic.name(), topic.topicId()))
                         .anyMatch(topic -> topic != null && service.isFailingOver(topic.id()));
         if (failingOver && loop.getNanoTime() - deadlineNs < 0) {
             loop.scheduleTask(POLL_INTERVAL_NS, () -> answerAfterFailover(request, deadlineNs));
@@ -71,18 +105,37 @@ public final class MetadataHandler {
         }
         List<MetadataRequestTopic> requested = request.getBody().topics();
         boolean allTopics = requested == null || (requested.isEmpty() && request.getVersion() == 0);
-        List<String> names = allTopics
-                ? view.getTopics().stream().map(TopicInfo::name).toList()
-                : requested.stream().map(MetadataRequestTopic::name).distinct().toList();
-        names.forEach(name -> response.topics().add(describeTopic(view, name)));
+        Stream<MetadataRequestTopic> topics = allTopics
+                ? view.getTopics().stream().map(topic -> new MetadataRequestTopic().setName(topic.name()))
+                : requested.stream().map(MetadataHandler::normalizeTopic).distinct();
+        topics.forEach(topic -> response.topics().add(describeTopic(request, view, topic)));
+        if (request.getBody().includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
+        }
         request.sendResponse(response);
     }
 
-    private static MetadataResponseTopic describeTopic(ClusterView view, String name) {
-        MetadataResponseTopic result = new MetadataResponseTopic().setName(name);
-        TopicInfo topic = view.findTopic(name);
+    /** Leaves one way to request a topic by name and one by id, which bounds the size of the response. */
+    private static MetadataRequestTopic normalizeTopic(MetadataRequestTopic topic) {
+        boolean byName = topic.topicId().equals(Uuid.ZERO_UUID);
+        return new MetadataRequestTopic()
+                .setTopicId(topic.topicId())
+                .setName(byName ? Objects.requireNonNullElse(topic.name(), "") : "");
+    }
+
+    private static MetadataResponseTopic describeTopic(
+            KafkaRequest<MetadataRequestData> request, ClusterView view, MetadataRequestTopic requested) {
+        MetadataResponseTopic result = new MetadataResponseTopic();
+        TopicInfo topic = view.findTopic(requested.name(), requested.topicId());
         if (topic == null) {
-            return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+            boolean nullName = !requested.topicId().equals(Uuid.ZERO_UUID) && request.getVersion() >= NULL_NAME_VERSION;
+            return result.setName(nullName ? null : requested.name())
+                    .setTopicId(requested.topicId())
+                    .setErrorCode(view.explainMissingTopic(requested.topicId()).code());
+        }
+        result.setName(topic.name()).setTopicId(view.getUuid(topic));
+        if (request.getBody().includeTopicAuthorizedOperations()) {
+            result.setTopicAuthorizedOperations(AuthorizedOperations.encodeForTopic(request, topic));
         }
         for (int partition = 0; partition < topic.partitionCount(); partition++) {
             result.partitions().add(describePartition(view, topic, partition));

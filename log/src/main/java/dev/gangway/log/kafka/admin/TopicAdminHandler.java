@@ -1,16 +1,22 @@
 package dev.gangway.log.kafka.admin;
 
+import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -19,8 +25,10 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartit
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.Errors;
@@ -62,22 +70,51 @@ public final class TopicAdminHandler {
                     () -> validateOnly || views.getView().findTopic(topic.name()) != null,
                     error -> {
                         result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                        if (error.isSuccess()) {
+                            describeCreation(topic, result);
+                        }
                         countdown.completePart();
                     });
         }
         countdown.completePart();
     }
 
+    private void describeCreation(CreatableTopic requested, CreatableTopicResult result) {
+        ClusterView view = views.getView();
+        result.setNumPartitions(getPartitionCount(requested))
+                .setReplicationFactor((short) Math.min(view.getLiveNodes().size(), MAX_REPLICATION_FACTOR));
+        TopicInfo topic = view.findTopic(requested.name());
+        if (topic != null) {
+            result.setTopicId(view.getUuid(topic));
+            TopicConfigs.describeConfigs(topic)
+                    .forEach((name, value) -> result.configs()
+                            .add(new CreatableTopicConfigs()
+                                    .setName(name)
+                                    .setValue(value)
+                                    .setReadOnly(TopicConfigs.isFixed(name))
+                                    .setConfigSource(
+                                            TopicConfigs.getSource(name).id())));
+        }
+    }
+
     public void handleDeleteTopics(KafkaRequest<DeleteTopicsRequestData> request) {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
-        for (String name : request.getBody().topicNames()) {
-            DeletableTopicResult result = new DeletableTopicResult().setName(name);
+        List<DeleteTopicState> topics = new ArrayList<>(request.getBody().topics());
+        request.getBody().topicNames().forEach(name -> topics.add(new DeleteTopicState().setName(name)));
+        for (DeleteTopicState requested : topics) {
+            TopicInfo topic = views.getView().findTopic(requested.name(), requested.topicId());
+            String name = topic == null ? Objects.requireNonNullElse(requested.name(), "") : topic.name();
+            DeletableTopicResult result =
+                    new DeletableTopicResult().setName(name).setTopicId(requested.topicId());
             response.responses().add(result);
             countdown.addPart();
             applyChange(
                     () -> {
-                        checkRequest(request, request.getBody().topicNames().size());
+                        checkRequest(request, topics.size());
+                        if (topic == null && !requested.topicId().equals(Uuid.ZERO_UUID)) {
+                            throw Errors.UNKNOWN_TOPIC_ID.exception();
+                        }
                         return requestId -> new NodeMessage.DeleteTopic(requestId, name);
                     },
                     () -> views.getView().findTopic(name) == null,
@@ -147,15 +184,19 @@ public final class TopicAdminHandler {
             throw Errors.INVALID_REPLICATION_FACTOR.exception(
                     "replicationFactor=" + replicationFactor + " must be between 1 and " + MAX_REPLICATION_FACTOR);
         }
-        int partitionCount = topic.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
-                ? DEFAULT_PARTITION_COUNT
-                : topic.numPartitions();
+        int partitionCount = getPartitionCount(topic);
         if (partitionCount < 1) {
             throw Errors.INVALID_PARTITIONS.exception("numPartitions=" + partitionCount + " must be positive");
         }
         TopicConfigs configs = TopicConfigs.parseConfigs(topic.configs());
         return requestId -> new NodeMessage.CreateTopic(
                 requestId, topic.name(), partitionCount, configs.retentionMs(), configs.retentionBytes(), validateOnly);
+    }
+
+    private static int getPartitionCount(CreatableTopic topic) {
+        return topic.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
+                ? DEFAULT_PARTITION_COUNT
+                : topic.numPartitions();
     }
 
     private static Errors convertStatus(Reply.Status status) {

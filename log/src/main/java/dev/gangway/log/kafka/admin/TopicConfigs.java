@@ -9,6 +9,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** The retention of a topic as Kafka configuration entries. A negative value selects the default. */
 record TopicConfigs(long retentionMs, long retentionBytes) {
@@ -49,6 +50,10 @@ record TopicConfigs(long retentionMs, long retentionBytes) {
 
     static boolean isFixed(String name) {
         return FIXED_VALUES.containsKey(name);
+    }
+
+    static ConfigSource getSource(String name) {
+        return isFixed(name) ? ConfigSource.DEFAULT_CONFIG : ConfigSource.TOPIC_CONFIG;
     }
 
     private static long parseLimit(CreatableTopicConfig entry) {

@@ -7,8 +7,11 @@ import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.log.service.PartitionService.TimestampResult;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.Role;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -18,7 +21,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
-/** Handles ListOffsets: the earliest offset, the end offset, or the first offset at a time. */
+/** Handles ListOffsets: the earliest offset, the end offset, the first record at or after a time, or the newest record. */
 public final class ListOffsetsHandler {
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -38,8 +41,8 @@ public final class ListOffsetsHandler {
                 ListOffsetsPartitionResponse result =
                         new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
                 topicResponse.partitions().add(result);
-                TopicInfo topic =
-                        views.getView().findTopicOfPartition(requestedTopic.name(), partition.partitionIndex());
+                TopicInfo topic = views.getView()
+                        .findTopicOfPartition(requestedTopic.name(), Uuid.ZERO_UUID, partition.partitionIndex());
                 if (!request.hasRole(Role.CONSUME)) {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (topic == null) {
@@ -55,18 +58,29 @@ public final class ListOffsetsHandler {
     private void findOffset(
             int topicId, ListOffsetsPartition partition, ListOffsetsPartitionResponse result, Countdown countdown) {
         long timestamp = partition.timestamp();
-        if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP || timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
-            OffsetRange range = service.getOffsetRange(topicId, partition.partitionIndex());
-            boolean earliest = timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP;
+        boolean earliest = timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+        OffsetRange range = service.getOffsetRange(topicId, partition.partitionIndex());
+        if (earliest || timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || range.status() != Status.OK) {
             setResult(result, range.status(), earliest ? range.startOffset() : range.endOffset(), -1);
-        } else if (timestamp < 0) {
+        } else if (timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
+                || timestamp == ListOffsetsRequest.EARLIEST_PENDING_UPLOAD_TIMESTAMP) {
+            // There is no tiered storage.
+            setResult(result, Status.OK, -1, -1);
+        } else if (timestamp < 0 && timestamp != ListOffsetsRequest.MAX_TIMESTAMP) {
             result.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
         } else {
             countdown.addPart();
-            service.findOffset(topicId, partition.partitionIndex(), timestamp, found -> {
+            Consumer<TimestampResult> callback = found -> {
                 setResult(result, found.status(), found.offset(), found.timestampMs());
                 countdown.completePart();
-            });
+            };
+            TimestampSearch search = new TimestampSearch(service, topicId, partition.partitionIndex());
+            if (timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+                search.findNewestRecord(callback);
+            } else {
+                search.findFirstRecord(timestamp, callback);
+            }
         }
     }
 

@@ -116,7 +116,8 @@ final class PendingFetch {
     }
 
     private void addTopic(FetchTopic requestedTopic) {
-        FetchableTopicResponse topicResponse = new FetchableTopicResponse().setTopic(requestedTopic.topic());
+        FetchableTopicResponse topicResponse =
+                new FetchableTopicResponse().setTopic(requestedTopic.topic()).setTopicId(requestedTopic.topicId());
         response.responses().add(topicResponse);
         for (FetchPartition requested : requestedTopic.partitions()) {
             PartitionData result = new PartitionData()
@@ -124,11 +125,12 @@ final class PendingFetch {
                     .setHighWatermark(-1)
                     .setRecords(MemoryRecords.EMPTY);
             topicResponse.partitions().add(result);
-            TopicInfo topic = view.findTopicOfPartition(requestedTopic.topic(), requested.partition());
+            TopicInfo topic =
+                    view.findTopicOfPartition(requestedTopic.topic(), requestedTopic.topicId(), requested.partition());
             if (!request.hasRole(Role.CONSUME)) {
                 setError(result, Errors.TOPIC_AUTHORIZATION_FAILED);
             } else if (topic == null) {
-                setError(result, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+                setError(result, view.explainMissingTopic(requestedTopic.topicId()));
             } else {
                 int shardId = topic.findShardId(requested.partition());
                 partitions.add(new Partition(topic.id(), shardId, requested, result));

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.runtime.EventLoop;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>COMPLETING_REBALANCE to STABLE, once the leader's assignment is stored;
  *   <li>any state to DEAD, when this node stops serving the group.
  * </ul>
+ *
+ * <p>A static member, which has an instance id, is not removed for missing a rebalance. When it restarts it gets a new
+ * member id, which fences its earlier process, and in state STABLE it keeps its assignment without a rebalance.
  *
  * <p>The leader is the first member. Delayed responses are sent from tasks of their own, because a response can start
  * the connection's next request, which would reenter this class.
@@ -74,26 +79,27 @@ final class ConsumerGroup {
             protocolType = stored.protocolType();
             protocolName = stored.protocolName();
             stored.members()
-                    .forEach(member ->
-                            members.put(member.id(), new ConsumerGroupMember(member, protocolName, stateChangeNs)));
+                    .forEach(member -> members.put(member.id(), new ConsumerGroupMember(member, stateChangeNs)));
         }
     }
 
-    /** With {@code reserveId}, a first join only receives its id, so that a retry cannot add a second member. */
+    /** From version 4 on, a dynamic member's first join only receives its id, so that a retry cannot add a second member. */
     void handleJoin(
-            JoinGroupRequestData request,
-            String clientId,
-            boolean reserveId,
-            Consumer<JoinGroupResponseData> callback) {
+            JoinGroupRequestData request, String clientId, short version, Consumer<JoinGroupResponseData> callback) {
         boolean isFirstJoin = request.memberId().isEmpty();
         String id = isFirstJoin
                 ? new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()).toString()
                 : request.memberId();
         ConsumerGroupMember member = new ConsumerGroupMember(id, clientId, request, callback);
         Errors error = checkJoin(member, request.protocolType(), isFirstJoin);
+        ConsumerGroupMember predecessor = isFirstJoin ? findStaticMember(request.groupInstanceId()) : null;
         if (error != Errors.NONE) {
             callback.accept(createJoinError(error));
-        } else if (isFirstJoin && reserveId) {
+        } else if (predecessor != null) {
+            replaceStaticMember(predecessor, member, JoinGroupRequest.supportsSkippingAssignment(version));
+        } else if (isFirstJoin
+                && request.groupInstanceId() == null
+                && JoinGroupRequest.requiresKnownMemberId(version)) {
             reservedIds.put(id, loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMs()));
             callback.accept(createJoinError(Errors.MEMBER_ID_REQUIRED).setMemberId(id));
         } else {
@@ -107,15 +113,46 @@ final class ConsumerGroup {
         }
     }
 
+    /**
+     * Without a rebalance, the leader must not compute an assignment. A client that cannot be told so receives its
+     * predecessor's id as the leader's.
+     */
+    private void replaceStaticMember(
+            ConsumerGroupMember predecessor, ConsumerGroupMember member, boolean canSkipAssignment) {
+        String previousLeaderId = getLeaderId();
+        setMembers(members.values().stream()
+                .map(other -> other.equals(predecessor) ? member : other)
+                .toList());
+        failRequests(predecessor, Errors.FENCED_INSTANCE_ID);
+        ConsumerGroupMember leader = members.values().iterator().next();
+        if (state != GroupState.STABLE || !protocolName.equals(findCommonProtocol(leader))) {
+            startRebalance();
+            return;
+        }
+        member.setAssignment(predecessor.getAssignment());
+        int storedGeneration = generation;
+        store.storeMembership(getMembership(), () -> {
+            if (state == GroupState.STABLE && generation == storedGeneration) {
+                JoinGroupResponseData response = createJoinResponse(
+                                member, canSkipAssignment ? leader.getId() : previousLeaderId)
+                        .setSkipAssignment(canSkipAssignment && member.equals(leader));
+                loop.executeTask(member.answerJoin(response, loop.getNanoTime()));
+            }
+        });
+    }
+
     void handleSync(SyncGroupRequestData request, Consumer<SyncGroupResponseData> callback) {
-        Errors error = handleHeartbeat(request.memberId(), request.generationId());
+        Errors error = handleHeartbeat(request.memberId(), request.groupInstanceId(), request.generationId());
         ConsumerGroupMember member = members.get(request.memberId());
         if (member == null || error != Errors.NONE) {
             callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
             return;
         }
         loop.executeTask(member.answerSync(Errors.REBALANCE_IN_PROGRESS, loop.getNanoTime()));
-        member.awaitAssignment(callback);
+        String type = protocolType;
+        String name = protocolName;
+        member.awaitAssignment(
+                response -> callback.accept(response.setProtocolType(type).setProtocolName(name)));
         if (state == GroupState.STABLE) {
             loop.executeTask(member.answerSync(Errors.NONE, loop.getNanoTime()));
         } else if (member.getId().equals(getLeaderId())) {
@@ -123,23 +160,28 @@ final class ConsumerGroup {
         }
     }
 
-    Errors handleHeartbeat(String memberId, int memberGeneration) {
-        Errors error = checkMember(memberId, memberGeneration);
+    Errors handleHeartbeat(String memberId, @Nullable String instanceId, int memberGeneration) {
+        Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.PREPARING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
-    Errors handleLeave(String memberId) {
+    /** An admin client removes a static member by its {@code instanceId} alone. */
+    Errors handleLeave(String memberId, @Nullable String instanceId) {
+        if (!memberId.isEmpty() && isFenced(memberId, instanceId)) {
+            return Errors.FENCED_INSTANCE_ID;
+        }
+        ConsumerGroupMember leaving = instanceId == null ? members.get(memberId) : findStaticMember(instanceId);
         boolean wasReserved = reservedIds.remove(memberId) != null;
-        boolean wasMember = removeMembers(member -> member.getId().equals(memberId));
+        boolean wasMember = removeMembers(member -> member.equals(leaving));
         return wasReserved || wasMember ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
     }
 
     /** A consumer that assigns its own partitions has a negative generation, and may commit only to an empty group. */
-    Errors checkCommit(String memberId, int memberGeneration) {
+    Errors checkCommit(String memberId, @Nullable String instanceId, int memberGeneration) {
         if (memberGeneration < 0 && state == GroupState.EMPTY) {
             return Errors.NONE;
         }
-        Errors error = checkMember(memberId, memberGeneration);
+        Errors error = checkMember(memberId, instanceId, memberGeneration);
         return error == Errors.NONE && state == GroupState.COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error;
     }
 
@@ -148,7 +190,7 @@ final class ConsumerGroup {
         reservedIds.values().removeIf(deadlineNs -> nowNs - deadlineNs > 0);
         removeMembers(member -> member.isExpired(nowNs));
         if (state == GroupState.PREPARING_REBALANCE && isRebalanceOverdue(nowNs)) {
-            removeMembers(member -> !member.isJoining());
+            removeMembers(member -> !member.isJoining() && member.getInstanceId() == null);
         } else if (state == GroupState.COMPLETING_REBALANCE && isRebalanceOverdue(nowNs)) {
             removeMembers(member -> !member.isSyncing());
         }
@@ -172,10 +214,13 @@ final class ConsumerGroup {
     }
 
     GroupMembership getMembership() {
-        List<GroupMembership.Member> storedMembers = members.values().stream()
-                .map(member -> member.toStored(protocolName))
-                .toList();
+        List<GroupMembership.Member> storedMembers =
+                members.values().stream().map(ConsumerGroupMember::toStored).toList();
         return new GroupMembership(generation, protocolType, protocolName, storedMembers);
+    }
+
+    String getProtocolType() {
+        return protocolType;
     }
 
     long getSizeInBytes() {
@@ -192,23 +237,31 @@ final class ConsumerGroup {
         if (state == GroupState.DEAD) {
             return Errors.NOT_COORDINATOR;
         }
+        if (!isFirstJoin && isFenced(member.getId(), member.getInstanceId())) {
+            return Errors.FENCED_INSTANCE_ID;
+        }
         if (!isFirstJoin && !members.containsKey(member.getId()) && !reservedIds.containsKey(member.getId())) {
             return Errors.UNKNOWN_MEMBER_ID;
         }
         if (findCommonProtocol(member) == null || (!members.isEmpty() && !memberProtocolType.equals(protocolType))) {
             return Errors.INCONSISTENT_GROUP_PROTOCOL;
         }
-        if ((isFirstJoin && members.size() + reservedIds.size() >= MAX_MEMBER_COUNT)
+        if ((isFirstJoin
+                        && findStaticMember(member.getInstanceId()) == null
+                        && members.size() + reservedIds.size() >= MAX_MEMBER_COUNT)
                 || getSizeInBytes() + member.getSizeInBytes() > MAX_GROUP_BYTES) {
             return Errors.GROUP_MAX_SIZE_REACHED;
         }
         return Errors.NONE;
     }
 
-    private Errors checkMember(String memberId, int memberGeneration) {
+    private Errors checkMember(String memberId, @Nullable String instanceId, int memberGeneration) {
         ConsumerGroupMember member = members.get(memberId);
         if (state == GroupState.DEAD) {
             return Errors.NOT_COORDINATOR;
+        }
+        if (isFenced(memberId, instanceId)) {
+            return Errors.FENCED_INSTANCE_ID;
         }
         if (member == null) {
             return Errors.UNKNOWN_MEMBER_ID;
@@ -220,11 +273,27 @@ final class ConsumerGroup {
         return Errors.NONE;
     }
 
+    private @Nullable ConsumerGroupMember findStaticMember(@Nullable String instanceId) {
+        return instanceId == null
+                ? null
+                : members.values().stream()
+                        .filter(member -> instanceId.equals(member.getInstanceId()))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private boolean isFenced(String memberId, @Nullable String instanceId) {
+        ConsumerGroupMember holder = findStaticMember(instanceId);
+        return holder != null && !holder.getId().equals(memberId);
+    }
+
     /** The first protocol of {@code candidate} that every other member supports. */
     private @Nullable String findCommonProtocol(ConsumerGroupMember candidate) {
+        ConsumerGroupMember predecessor = findStaticMember(candidate.getInstanceId());
         return candidate.getProtocolNames().stream()
                 .filter(name -> members.values().stream()
                         .allMatch(other -> other.getId().equals(candidate.getId())
+                                || other.equals(predecessor)
                                 || other.getProtocolNames().contains(name)))
                 .findFirst()
                 .orElse(null);
@@ -257,9 +326,7 @@ final class ConsumerGroup {
 
     private void tryCompleteJoin() {
         long nowNs = loop.getNanoTime();
-        if (state != GroupState.PREPARING_REBALANCE
-                || nowNs - earliestJoinEndNs < 0
-                || !members.values().stream().allMatch(ConsumerGroupMember::isJoining)) {
+        if (state != GroupState.PREPARING_REBALANCE || nowNs - earliestJoinEndNs < 0 || !isJoinComplete(nowNs)) {
             return;
         }
         generation = generation == Integer.MAX_VALUE ? 1 : generation + 1;
@@ -269,24 +336,48 @@ final class ConsumerGroup {
             return;
         }
         setState(GroupState.COMPLETING_REBALANCE);
+        // An absent static member cannot be the leader.
+        setMembers(members.values().stream()
+                .sorted(Comparator.comparing(member -> !member.isJoining()))
+                .toList());
+        members.values().forEach(ConsumerGroupMember::clearAssignment);
         ConsumerGroupMember leader = members.values().iterator().next();
         // Each join has checked that a common protocol remains.
         protocolName = Objects.requireNonNull(findCommonProtocol(leader));
         for (ConsumerGroupMember member : members.values()) {
-            JoinGroupResponseData response = new JoinGroupResponseData()
-                    .setGenerationId(generation)
-                    .setProtocolName(protocolName)
-                    .setLeader(leader.getId())
-                    .setMembers(member.equals(leader) ? listSubscriptions() : List.of());
-            loop.executeTask(member.answerJoin(response, nowNs));
+            loop.executeTask(member.answerJoin(createJoinResponse(member, leader.getId()), nowNs));
         }
+    }
+
+    private boolean isJoinComplete(long nowNs) {
+        return members.values().stream().allMatch(ConsumerGroupMember::isJoining)
+                || (isRebalanceOverdue(nowNs)
+                        && members.values().stream().anyMatch(ConsumerGroupMember::isJoining)
+                        && members.values().stream()
+                                .allMatch(member -> member.isJoining() || member.getInstanceId() != null));
+    }
+
+    private JoinGroupResponseData createJoinResponse(ConsumerGroupMember member, String leaderId) {
+        return new JoinGroupResponseData()
+                .setGenerationId(generation)
+                .setProtocolType(protocolType)
+                .setProtocolName(protocolName)
+                .setLeader(leaderId)
+                .setMembers(member.getId().equals(leaderId) ? listSubscriptions() : List.of());
     }
 
     private List<JoinGroupResponseMember> listSubscriptions() {
         return getMembership().members().stream()
-                .map(member ->
-                        new JoinGroupResponseMember().setMemberId(member.id()).setMetadata(member.subscription()))
+                .map(member -> new JoinGroupResponseMember()
+                        .setMemberId(member.id())
+                        .setGroupInstanceId(member.instanceId())
+                        .setMetadata(member.getSubscription(protocolName)))
                 .toList();
+    }
+
+    private void setMembers(List<ConsumerGroupMember> newMembers) {
+        members.clear();
+        newMembers.forEach(member -> members.put(member.getId(), member));
     }
 
     /** No member starts on its assignment before it is durable, so the next node never continues an older one. */

@@ -2,8 +2,8 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.protocol.control.GroupMembership;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,6 +20,10 @@ final class ConsumerGroupMember {
     private static final byte[] NO_ASSIGNMENT = new byte[0];
 
     private final String id;
+
+    /** The {@code group.instance.id} of a static member. */
+    private final @Nullable String instanceId;
+
     private final String clientId;
     private final int sessionTimeoutMs;
     private final int rebalanceTimeoutMs;
@@ -35,6 +39,7 @@ final class ConsumerGroupMember {
     ConsumerGroupMember(
             String id, String clientId, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
         this.id = id;
+        instanceId = request.groupInstanceId();
         this.clientId = clientId;
         sessionTimeoutMs = request.sessionTimeoutMs();
         rebalanceTimeoutMs = Math.max(request.rebalanceTimeoutMs(), request.sessionTimeoutMs());
@@ -42,19 +47,28 @@ final class ConsumerGroupMember {
         joinCallback = callback;
     }
 
-    ConsumerGroupMember(GroupMembership.Member stored, String protocolName, long nowNs) {
+    ConsumerGroupMember(GroupMembership.Member stored, long nowNs) {
         id = stored.id();
+        instanceId = stored.instanceId();
         clientId = stored.clientId();
         sessionTimeoutMs = stored.sessionTimeoutMs();
         rebalanceTimeoutMs = stored.rebalanceTimeoutMs();
-        subscriptions.put(protocolName, stored.subscription());
+        stored.protocols().forEach(protocol -> subscriptions.put(protocol.name(), protocol.subscription()));
         assignment = stored.assignment();
         lastContactNs = nowNs;
     }
 
-    GroupMembership.Member toStored(String protocolName) {
-        byte[] subscription = Objects.requireNonNullElse(subscriptions.get(protocolName), NO_ASSIGNMENT);
-        return new GroupMembership.Member(id, clientId, sessionTimeoutMs, rebalanceTimeoutMs, subscription, assignment);
+    GroupMembership.Member toStored() {
+        List<GroupMembership.Protocol> protocols = subscriptions.entrySet().stream()
+                .map(entry -> new GroupMembership.Protocol(entry.getKey(), entry.getValue()))
+                .toList();
+        return new GroupMembership.Member(
+                id, instanceId, clientId, sessionTimeoutMs, rebalanceTimeoutMs, protocols, assignment);
+    }
+
+    @Nullable
+    String getInstanceId() {
+        return instanceId;
     }
 
     String getId() {
@@ -71,10 +85,19 @@ final class ConsumerGroupMember {
 
     long getSizeInBytes() {
         long size = (long) OVERHEAD_BYTES + Utils.utf8Length(clientId) + assignment.length;
+        size += instanceId == null ? 0 : Utils.utf8Length(instanceId);
         for (Map.Entry<String, byte[]> entry : subscriptions.entrySet()) {
             size += OVERHEAD_BYTES + entry.getKey().length() + entry.getValue().length;
         }
         return size;
+    }
+
+    byte[] getAssignment() {
+        return assignment;
+    }
+
+    void clearAssignment() {
+        assignment = NO_ASSIGNMENT;
     }
 
     void setAssignment(byte[] newAssignment) {

@@ -12,6 +12,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Role;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,16 @@ public final class GroupRegistry {
                 .orElse(null);
     }
 
+    boolean isServedLocally(String groupId) {
+        LogNodeInfo servingNode = findServingNode(groupId);
+        return servingNode != null && views.getView().isLocal(servingNode);
+    }
+
+    Map<String, ConsumerGroup> getLoadedGroups() {
+        dropGroupsOfOlderView();
+        return Collections.unmodifiableMap(groups);
+    }
+
     /** Whether any node may serve {@code request}. */
     static Errors checkPermission(KafkaRequest<?> request, String groupId) {
         if (!request.hasRole(Role.CONSUME)) {
@@ -70,11 +81,10 @@ public final class GroupRegistry {
     void findGroup(KafkaRequest<?> request, String groupId, Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {
         dropGroupsOfOlderView();
         Errors error = checkPermission(request, groupId);
-        LogNodeInfo servingNode = findServingNode(groupId);
         ConsumerGroup group = groups.get(groupId);
         if (error != Errors.NONE) {
             onError.accept(error);
-        } else if (servingNode == null || !views.getView().isLocal(servingNode)) {
+        } else if (!isServedLocally(groupId)) {
             onError.accept(Errors.NOT_COORDINATOR);
         } else if (group != null) {
             onGroup.accept(group);

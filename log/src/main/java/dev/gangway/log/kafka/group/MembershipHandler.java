@@ -1,32 +1,30 @@
 package dev.gangway.log.kafka.group;
 
 import dev.gangway.log.kafka.produce.ProduceHandler;
-import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.protocol.cluster.LogNodeInfo;
-import dev.gangway.protocol.control.GroupMembership;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
-import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
-import org.apache.kafka.common.requests.JoinGroupRequest;
 
 /** Handles the requests about the members of a consumer group. */
 public final class MembershipHandler {
     private static final int MIN_SESSION_TIMEOUT_MS = 1_000;
     private static final int MAX_SESSION_TIMEOUT_MS = 30 * 60_000;
+    private static final int BATCHED_LEAVE_VERSION = 3;
 
     private final GroupRegistry groups;
 
@@ -38,30 +36,42 @@ public final class MembershipHandler {
      * The error for a transactional producer is the only one that both Java and librdkafka fail on with its message.
      */
     public void handleFindCoordinator(KafkaRequest<FindCoordinatorRequestData> request) {
-        FindCoordinatorResponseData response =
-                new FindCoordinatorResponseData().setNodeId(-1).setPort(-1).setErrorMessage(null);
-        String groupId = request.getBody().key();
+        FindCoordinatorResponseData response = new FindCoordinatorResponseData();
+        if (request.getVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            request.getBody()
+                    .coordinatorKeys()
+                    .forEach(key -> response.coordinators().add(findCoordinator(request, key)));
+        } else {
+            Coordinator coordinator = findCoordinator(request, request.getBody().key());
+            response.setErrorCode(coordinator.errorCode())
+                    .setErrorMessage(coordinator.errorMessage())
+                    .setNodeId(coordinator.nodeId())
+                    .setHost(coordinator.host())
+                    .setPort(coordinator.port());
+        }
+        request.sendResponse(response);
+    }
+
+    private Coordinator findCoordinator(KafkaRequest<FindCoordinatorRequestData> request, String groupId) {
+        Coordinator result =
+                new Coordinator().setKey(groupId).setNodeId(-1).setPort(-1).setErrorMessage(null);
         Errors error = GroupRegistry.checkPermission(request, groupId);
         LogNodeInfo node = groups.findServingNode(groupId);
         if (request.getBody().keyType() != CoordinatorType.GROUP.id()) {
-            response.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code())
+            return result.setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code())
                     .setErrorMessage(ProduceHandler.NO_TRANSACTIONS_MESSAGE);
-        } else if (error != Errors.NONE) {
-            response.setErrorCode(error.code());
-        } else if (node == null) {
-            response.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code());
-        } else {
-            response.setNodeId(node.brokerId())
-                    .setHost(node.kafkaAddress().host())
-                    .setPort(node.kafkaAddress().port());
         }
-        request.sendResponse(response);
+        if (error != Errors.NONE || node == null) {
+            return result.setErrorCode((error == Errors.NONE ? Errors.COORDINATOR_NOT_AVAILABLE : error).code());
+        }
+        return result.setNodeId(node.brokerId())
+                .setHost(node.kafkaAddress().host())
+                .setPort(node.kafkaAddress().port());
     }
 
     public void handleJoinGroup(KafkaRequest<JoinGroupRequestData> request) {
         JoinGroupRequestData body = request.getBody();
         Consumer<Errors> respond = error -> request.sendResponse(ConsumerGroup.createJoinError(error));
-        boolean reserveId = JoinGroupRequest.requiresKnownMemberId(request.getVersion());
         if (body.sessionTimeoutMs() < MIN_SESSION_TIMEOUT_MS || body.sessionTimeoutMs() > MAX_SESSION_TIMEOUT_MS) {
             respond.accept(Errors.INVALID_SESSION_TIMEOUT);
         } else if (groups.isMemoryExhausted()) {
@@ -70,7 +80,7 @@ public final class MembershipHandler {
             groups.findGroup(
                     request,
                     body.groupId(),
-                    group -> group.handleJoin(body, request.getClientId(), reserveId, request::sendResponse),
+                    group -> group.handleJoin(body, request.getClientId(), request.getVersion(), request::sendResponse),
                     respond);
         }
     }
@@ -90,7 +100,8 @@ public final class MembershipHandler {
         groups.findGroup(
                 request,
                 body.groupId(),
-                group -> respond.accept(group.handleHeartbeat(body.memberId(), body.generationId())),
+                group -> respond.accept(
+                        group.handleHeartbeat(body.memberId(), body.groupInstanceId(), body.generationId())),
                 respond);
     }
 
@@ -98,43 +109,29 @@ public final class MembershipHandler {
         LeaveGroupRequestData body = request.getBody();
         Consumer<Errors> respond =
                 error -> request.sendResponse(new LeaveGroupResponseData().setErrorCode(error.code()));
-        groups.findGroup(request, body.groupId(), group -> respond.accept(group.handleLeave(body.memberId())), respond);
+        groups.findGroup(
+                request,
+                body.groupId(),
+                group -> {
+                    if (request.getVersion() < BATCHED_LEAVE_VERSION) {
+                        respond.accept(group.handleLeave(body.memberId(), null));
+                    } else {
+                        request.sendResponse(removeMembers(group, body));
+                    }
+                },
+                respond);
     }
 
-    public void handleDescribeGroups(KafkaRequest<DescribeGroupsRequestData> request) {
-        DescribeGroupsResponseData response = new DescribeGroupsResponseData();
-        Countdown countdown = new Countdown(() -> request.sendResponse(response));
-        for (String groupId : request.getBody().groups().stream().distinct().toList()) {
-            DescribedGroup result = new DescribedGroup().setGroupId(groupId);
-            response.groups().add(result);
-            countdown.addPart();
-            groups.findGroup(
-                    request,
-                    groupId,
-                    group -> {
-                        describeGroup(group, result);
-                        countdown.completePart();
-                    },
-                    error -> {
-                        result.setErrorCode(error.code());
-                        countdown.completePart();
-                    });
+    private static LeaveGroupResponseData removeMembers(ConsumerGroup group, LeaveGroupRequestData request) {
+        LeaveGroupResponseData response = new LeaveGroupResponseData();
+        for (MemberIdentity member : request.members()) {
+            response.members()
+                    .add(new MemberResponse()
+                            .setMemberId(member.memberId())
+                            .setGroupInstanceId(member.groupInstanceId())
+                            .setErrorCode(group.handleLeave(member.memberId(), member.groupInstanceId())
+                                    .code()));
         }
-        countdown.completePart();
-    }
-
-    private static void describeGroup(ConsumerGroup group, DescribedGroup result) {
-        GroupMembership membership = group.getMembership();
-        result.setGroupState(group.getState().toString())
-                .setProtocolType(membership.protocolType())
-                .setProtocolData(membership.protocolName());
-        for (GroupMembership.Member member : membership.members()) {
-            result.members()
-                    .add(new DescribedGroupMember()
-                            .setMemberId(member.id())
-                            .setClientId(member.clientId())
-                            .setMemberMetadata(member.subscription())
-                            .setMemberAssignment(member.assignment()));
-        }
+        return response;
     }
 }

@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -61,17 +62,18 @@ public final class ProduceHandler {
         Countdown countdown = new Countdown(() -> finishRequest(request, response));
         validator.beginRequest();
         for (TopicProduceData topic : request.getBody().topicData()) {
-            TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
+            TopicProduceResponse topicResponse =
+                    new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(topicResponse);
             List<ProducedBatch> batches = new ArrayList<>(topic.partitionData().size());
-            TopicInfo info = views.getView().findTopic(topic.name());
+            TopicInfo info = views.getView().findTopic(topic.name(), topic.topicId());
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse result = new PartitionProduceResponse()
                         .setIndex(partition.index())
                         .setBaseOffset(-1);
                 topicResponse.partitionResponses().add(result);
                 try {
-                    checkWritable(request, info, partition.index());
+                    checkWritable(request, topic.topicId(), info, partition.index());
                     batches.add(new ProducedBatch(partition.index(), validateBatch(request, partition), produced -> {
                         copyResult(produced, result);
                         countdown.completePart();
@@ -97,8 +99,8 @@ public final class ProduceHandler {
         return batch;
     }
 
-    private static void checkWritable(
-            KafkaRequest<ProduceRequestData> request, @Nullable TopicInfo topic, int partition) {
+    private void checkWritable(
+            KafkaRequest<ProduceRequestData> request, Uuid topicUuid, @Nullable TopicInfo topic, int partition) {
         if (!request.hasRole(Role.PRODUCE)) {
             throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the certificate does not grant the role produce");
         }
@@ -110,7 +112,7 @@ public final class ProduceHandler {
             throw Errors.INVALID_REQUIRED_ACKS.exception("acks=" + acks + " must be -1, 0 or 1");
         }
         if (topic == null || !topic.hasPartition(partition)) {
-            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
+            throw views.getView().explainMissingTopic(topicUuid).exception();
         }
         if (topic.kind() != TopicKind.INPUT) {
             throw Errors.POLICY_VIOLATION.exception(

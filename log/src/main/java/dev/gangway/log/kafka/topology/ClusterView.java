@@ -1,5 +1,7 @@
 package dev.gangway.log.kafka.topology;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
@@ -10,12 +12,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable index of the topology as Kafka clients see it: without changelog topics. */
 public final class ClusterView {
     private final String localNodeId;
     private final String clusterId;
+    private final long clusterHash;
     private final Map<String, TopicInfo> topicsByName = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, ShardInfo> shards = new HashMap<>();
@@ -25,6 +31,7 @@ public final class ClusterView {
     ClusterView(String localNodeId, LogTopology topology) {
         this.localNodeId = localNodeId;
         clusterId = topology.clusterId();
+        clusterHash = createTopicUuid(clusterId, 0).getMostSignificantBits();
         for (TopicInfo topic : topology.topics()) {
             if (topic.kind() != TopicKind.CHANGELOG) {
                 topicsByName.put(topic.name(), topic);
@@ -52,10 +59,38 @@ public final class ClusterView {
         return topicsById.get(id);
     }
 
+    /** Newer requests identify a topic by {@code uuid}. In older ones it is zero. */
+    public @Nullable TopicInfo findTopic(@Nullable String name, Uuid uuid) {
+        if (uuid.equals(Uuid.ZERO_UUID)) {
+            return topicsByName.get(name);
+        }
+        TopicInfo topic = findTopic((int) uuid.getLeastSignificantBits());
+        return topic != null && getUuid(topic).equals(uuid) ? topic : null;
+    }
+
     /** Null unless the topic exists and has {@code partition}. */
-    public @Nullable TopicInfo findTopicOfPartition(String name, int partition) {
-        TopicInfo topic = findTopic(name);
+    public @Nullable TopicInfo findTopicOfPartition(String name, Uuid uuid, int partition) {
+        TopicInfo topic = findTopic(name, uuid);
         return topic != null && topic.hasPartition(partition) ? topic : null;
+    }
+
+    /** The error for a topic or partition that was not found. */
+    public Errors explainMissingTopic(Uuid uuid) {
+        return uuid.equals(Uuid.ZERO_UUID) || findTopic(null, uuid) != null
+                ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+                : Errors.UNKNOWN_TOPIC_ID;
+    }
+
+    public Uuid getUuid(TopicInfo topic) {
+        return new Uuid(clusterHash, topic.id());
+    }
+
+    /**
+     * Kafka's topic id. It is unique because a cluster never reuses a {@code topicId}. Its first bit is 0, so that its
+     * text does not begin with a dash.
+     */
+    public static Uuid createTopicUuid(String clusterId, int topicId) {
+        return new Uuid(UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getMostSignificantBits() >>> 1, topicId);
     }
 
     public @Nullable ShardInfo findShard(int shardId) {

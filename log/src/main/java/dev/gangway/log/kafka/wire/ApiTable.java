@@ -10,47 +10,54 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** The supported APIs with their handlers. It answers ApiVersions itself. */
+/**
+ * The supported APIs with their handlers. It answers ApiVersions itself.
+ *
+ * <p>An API is served in every stable version that kafka-clients defines. WireProtocolTest lists the highest ones, so
+ * that an upgrade of that library adds none without a review of its handler.
+ */
 public final class ApiTable {
-    private static final int MAX_API_VERSIONS_VERSION = 4;
-
-    private final Map<ApiKeys, Api> apis = new EnumMap<>(ApiKeys.class);
+    private final Map<ApiKeys, Consumer<KafkaRequest<?>>> handlers = new EnumMap<>(ApiKeys.class);
 
     public ApiTable() {
-        addHandler(ApiKeys.API_VERSIONS, MAX_API_VERSIONS_VERSION, this::handleApiVersions);
+        addHandler(ApiKeys.API_VERSIONS, this::handleApiVersions);
     }
 
     /** {@code T} must be the request class of {@code key}. */
     @SuppressWarnings("unchecked")
-    public <T extends ApiMessage> void addHandler(ApiKeys key, int maxVersion, Consumer<KafkaRequest<T>> handler) {
-        apis.put(key, new Api(maxVersion, request -> handler.accept((KafkaRequest<T>) request)));
+    public <T extends ApiMessage> void addHandler(ApiKeys key, Consumer<KafkaRequest<T>> handler) {
+        handlers.put(key, request -> handler.accept((KafkaRequest<T>) request));
     }
 
     boolean supportsVersion(ApiKeys key, short version) {
-        Api api = apis.get(key);
-        return api != null && version >= key.oldestVersion() && version <= api.maxVersion();
+        return handlers.containsKey(key) && version >= key.oldestVersion() && version <= key.latestVersion(false);
     }
 
     void dispatchRequest(ApiKeys key, KafkaRequest<?> request) {
-        Api api = apis.get(key);
-        if (api == null) {
+        Consumer<KafkaRequest<?>> handler = handlers.get(key);
+        if (handler == null) {
             throw new IllegalArgumentException("api=" + key + " has no handler");
         }
-        api.handler().accept(request);
+        handler.accept(request);
     }
 
-    /** The advertised minimum is 0, because librdkafka would otherwise disable compression and consumer groups. */
+    /**
+     * Like Kafka 4, advertises Produce from version 0, which no client selects if version 3 is offered. Otherwise
+     * librdkafka would disable gzip, snappy and lz4.
+     */
     ApiVersionsResponseData describeVersions(Errors error) {
         ApiVersionsResponseData response = new ApiVersionsResponseData().setErrorCode(error.code());
-        apis.forEach((key, api) -> response.apiKeys()
-                .add(new ApiVersion().setApiKey(key.id).setMinVersion((short) 0).setMaxVersion((short)
-                        api.maxVersion())));
+        for (ApiKeys key : handlers.keySet()) {
+            response.apiKeys()
+                    .add(new ApiVersion()
+                            .setApiKey(key.id)
+                            .setMinVersion(key == ApiKeys.PRODUCE ? 0 : key.oldestVersion())
+                            .setMaxVersion(key.latestVersion(false)));
+        }
         return response;
     }
 
     private void handleApiVersions(KafkaRequest<ApiVersionsRequestData> request) {
         request.sendResponse(describeVersions(Errors.NONE));
     }
-
-    private record Api(int maxVersion, Consumer<KafkaRequest<?>> handler) {}
 }

@@ -1,0 +1,100 @@
+package dev.gangway.log.kafka.group;
+
+import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.service.PartitionService;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.control.ConsumerOffset;
+import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.NodeMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Handles OffsetCommit. Offsets are never cached: the coordinators hold the only copy. */
+public final class OffsetCommitHandler {
+
+    /** A commit has to fit into one entry of the metadata log. */
+    private static final int MAX_OFFSETS_PER_COMMIT = 1 << 14;
+
+    private final GroupRegistry groups;
+    private final PartitionService service;
+    private final ClusterViewCache views;
+
+    public OffsetCommitHandler(GroupRegistry groups, PartitionService service, ClusterViewCache views) {
+        this.groups = groups;
+        this.service = service;
+        this.views = views;
+    }
+
+    public void handleOffsetCommit(KafkaRequest<OffsetCommitRequestData> request) {
+        OffsetCommitRequestData body = request.getBody();
+        groups.findGroup(
+                request,
+                body.groupId(),
+                group -> commitOffsets(
+                        request,
+                        group.checkCommit(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch())),
+                error -> commitOffsets(request, error));
+    }
+
+    private void commitOffsets(KafkaRequest<OffsetCommitRequestData> request, Errors groupError) {
+        OffsetCommitResponseData response = new OffsetCommitResponseData();
+        List<ConsumerOffset> offsets = new ArrayList<>();
+        List<OffsetCommitResponsePartition> acceptedResults = new ArrayList<>();
+        for (OffsetCommitRequestTopic requestedTopic : request.getBody().topics()) {
+            OffsetCommitResponseTopic topicResponse = new OffsetCommitResponseTopic()
+                    .setName(requestedTopic.name())
+                    .setTopicId(requestedTopic.topicId());
+            response.topics().add(topicResponse);
+            for (OffsetCommitRequestPartition partition : requestedTopic.partitions()) {
+                int index = partition.partitionIndex();
+                OffsetCommitResponsePartition result = new OffsetCommitResponsePartition().setPartitionIndex(index);
+                topicResponse.partitions().add(result);
+                TopicInfo topic =
+                        views.getView().findTopicOfPartition(requestedTopic.name(), requestedTopic.topicId(), index);
+                String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
+                if (groupError != Errors.NONE) {
+                    result.setErrorCode(groupError.code());
+                } else if (topic == null) {
+                    result.setErrorCode(views.getView()
+                            .explainMissingTopic(requestedTopic.topicId())
+                            .code());
+                } else if (metadata.length() > ConsumerOffset.MAX_METADATA_LENGTH) {
+                    result.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
+                } else if (offsets.size() == MAX_OFFSETS_PER_COMMIT) {
+                    result.setErrorCode(Errors.INVALID_COMMIT_OFFSET_SIZE.code());
+                } else {
+                    offsets.add(new ConsumerOffset(topic.id(), index, partition.committedOffset(), metadata));
+                    acceptedResults.add(result);
+                }
+            }
+        }
+        if (offsets.isEmpty()) {
+            request.sendResponse(response);
+            return;
+        }
+        String groupId = request.getBody().groupId();
+        service.requestCoordinator(requestId -> new NodeMessage.CommitOffsets(requestId, groupId, offsets), reply -> {
+            acceptedResults.forEach(result ->
+                    result.setErrorCode(convertCommitStatus(reply.status()).code()));
+            request.sendResponse(response);
+        });
+    }
+
+    private static Errors convertCommitStatus(Reply.Status status) {
+        return switch (status) {
+            case OK -> Errors.NONE;
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case INVALID, ALREADY_EXISTS -> Errors.INVALID_COMMIT_OFFSET_SIZE;
+            case UNAVAILABLE -> Errors.COORDINATOR_NOT_AVAILABLE;
+        };
+    }
+}
