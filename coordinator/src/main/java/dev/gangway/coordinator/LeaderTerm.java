@@ -147,6 +147,11 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     }
 
     @Override
+    public void onSlowWorkers(List<String> workerIds) {
+        executor.handleSlowWorkers(workerIds);
+    }
+
+    @Override
     public void onLoss(List<String> nodeIds, String cause) {
         LOG.info("Lost {}: {}", nodeIds, cause);
         executor.handleLoss(nodeIds, cause);

@@ -108,7 +108,7 @@ class SlowNodeTest {
                 .map(cluster.logNodes::get)
                 .toList();
 
-        followers.forEach(follower -> follower.stalledMs = 40);
+        followers.forEach(follower -> follower.stalledMs = 20);
         cluster.logNodes.get("log-1").commitDelayMs = 80;
         cluster.runForMs(10_000);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);

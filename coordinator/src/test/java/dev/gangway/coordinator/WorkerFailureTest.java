@@ -191,14 +191,19 @@ class WorkerFailureTest {
     }
 
     @Test
-    void slowWorkerLosesItsTasksInAPlannedMove() {
+    void workerWithSlowOperatorsLosesItsTasks() {
         SimulatedCluster cluster = startJob(5, 4);
         cluster.behavior.slowWorker = "worker-1";
         JobStatus job =
                 cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 25);
         assertThat(job.recentRestarts())
                 .extracting(JobStatus.Restart::cause)
-                .containsExactly("planned move: worker worker-1 was slow for 10 s");
+                .containsExactly("worker worker-1 is far slower than its peers");
+
+        // Skewed input would make the next owner slow too.
+        cluster.behavior.slowWorker = "worker-2";
+        cluster.runForMs(20_000);
+        assertThat(cluster.getJob("job").workers()).contains("worker-2");
     }
 
     @Test

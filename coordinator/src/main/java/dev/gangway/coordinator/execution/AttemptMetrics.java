@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptMetrics {
     private static final double US_PER_MS = 1e3;
     private static final long RECENT_PERIOD_MS = 10_000;
-    private static final long HALF_SECOND_MS = 500;
 
     /** A member's last measurements, and their rates since the ones before. */
     private record Sample(
@@ -42,14 +41,12 @@ public final class AttemptMetrics {
     private final RecentSamples outputLatenciesMs = new RecentSamples();
     private final RecentSamples slowestMembers = new RecentSamples();
     private final RecentMaximum recentProgressGapsMs;
-    private final RecentMaximum lastSecondCommitLatenciesMs;
 
     AttemptMetrics(LeaderClock clock, Deployment deployment) {
 
         this.clock = clock;
         this.deployment = deployment;
         recentProgressGapsMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
-        lastSecondCommitLatenciesMs = new RecentMaximum(clock, HALF_SECOND_MS);
     }
 
     public JobMetrics summarizeMetrics(Job job) {
@@ -107,18 +104,8 @@ public final class AttemptMetrics {
                 .orElse(null);
     }
 
-    /** The share of its time that the member recently spent in operators; 0 before it has reported twice. */
-    double getBusyRatio(int memberIndex) {
-        Sample sample = samples.get(memberIndex);
-        return sample == null ? 0 : sample.busyRatio();
-    }
-
     long getRecentMaxProgressGapMs() {
         return recentProgressGapsMs.getMaximum();
-    }
-
-    long getLastSecondMaxCommitLatencyMs() {
-        return lastSecondCommitLatenciesMs.getMaximum();
     }
 
     void recordMetrics(int memberIndex, MemberMetrics metrics) {
@@ -164,8 +151,6 @@ public final class AttemptMetrics {
         }
         long latencyUs = minShuffleUs + maxProcessingUs;
         commitLatenciesUs.addSample(latencyUs);
-
-        lastSecondCommitLatenciesMs.addValue(TimeUnit.MICROSECONDS.toMillis(latencyUs));
         slowestMembers.addSample(slowest.memberIndex());
         steps.recordTrace(requireNonNull(slowest.slowestBarrier()), followsWallClock(slowest.watermark()));
         if (followsWallClock(slowest.watermark())) {

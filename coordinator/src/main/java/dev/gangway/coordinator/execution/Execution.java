@@ -2,6 +2,9 @@ package dev.gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.membership.SlowNodeDetector;
+import java.util.HashSet;
+import java.util.Set;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
@@ -28,17 +31,19 @@ public final class Execution {
     private final LeaderClock clock;
     private final Membership membership;
     private final AttemptDriver driver;
-    private final StallMonitor monitor;
+    private final StallDetector stalls;
     private final Runnable failureListener;
     private final long startMs;
     private final int earlierErrorCount;
     private final VoteCounter suspects = new VoteCounter();
-    private final BrokenLinks brokenLinks;
+    /** The workers at an end of a connection between two hosts that has broken. */
+    private final Set<String> linkEndIds = new HashSet<>();
+
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
     private boolean stopped;
 
-    /** If the job's {@code previous} execution ended in an early error, its backoff and broken links carry over. */
+    /** If the job's {@code previous} execution ended in an early error, its backoff carries over. */
     Execution(
             LeaderClock clock,
             MetadataStore store,
@@ -50,9 +55,8 @@ public final class Execution {
         this.membership = membership;
         this.driver = driver;
         earlierErrorCount = previous == null ? 0 : previous.countConsecutiveErrors();
-        brokenLinks = previous != null && earlierErrorCount > 0 ? previous.brokenLinks : new BrokenLinks();
         this.failureListener = failureListener;
-        monitor = new StallMonitor(clock, store, membership, driver);
+        stalls = new StallDetector(clock, store, membership, driver);
         startMs = clock.getTimeMs();
     }
 
@@ -75,7 +79,7 @@ public final class Execution {
     }
 
     public long countRestoringMembers() {
-        return monitor.countRestoringMembers();
+        return stalls.countRestoringMembers();
     }
 
     private int countConsecutiveErrors() {
@@ -99,7 +103,7 @@ public final class Execution {
     }
 
     void checkProgress() {
-        AttemptFailure stall = findError() == null ? monitor.checkProgress() : null;
+        AttemptFailure stall = findError() == null ? stalls.checkProgress() : null;
         if (stall != null) {
             failAttempt(stall);
         }
@@ -133,9 +137,17 @@ public final class Execution {
         failAttempt(new AttemptFailure(lost.get(0), subject + " " + cause, false));
     }
 
+    /** A preload would last as long as the latency stays high, so the standby copies take over at once. */
+    void handleSlowWorkers(List<String> workerIds) {
+        workerIds.stream()
+                .filter(driver.getWorkerIds()::contains)
+                .findFirst()
+                .ifPresent(id -> failAttempt(new AttemptFailure(id, "worker " + id + " " + SlowNodeDetector.CAUSE, false)));
+    }
+
     void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {
         if (driver.isMember(session, progress.memberIndex())) {
-            monitor.recordProgress(progress);
+            stalls.recordProgress(progress);
             if (progress.metrics() != null) {
                 driver.getMetrics().recordMetrics(progress.memberIndex(), progress.metrics());
             }
@@ -174,8 +186,8 @@ public final class Execution {
         if (peer != null && driver.getWorkerIds().contains(peer)) {
             suspects.addVotes(peer, 1.5);
             WorkerSession peerSession = membership.findLiveWorker(peer);
-            if (peerSession != null) {
-                brokenLinks.recordLink(session, peerSession);
+            if (peerSession != null && !peerSession.getHost().equals(session.getHost())) {
+                linkEndIds.addAll(List.of(workerId, peer));
             }
             membership.stopAwaiting(peer, "lost its connection to " + workerId);
         }
@@ -192,8 +204,9 @@ public final class Execution {
         if (failure == null && !stopped) {
             String workerId = requireNonNull(suspects.findMostVotedNode());
             WorkerSession suspect = membership.findLiveWorker(workerId);
-            if (suspect != null && brokenLinks.isHostAffected(suspect.getHost())) {
-                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.BROKEN_LINK, cause);
+            if (suspect != null && linkEndIds.contains(workerId)) {
+                // Excluding the workers of a host with a bad network one restart at a time would outlast each exclusion.
+                membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.ERROR, cause);
             } else {
                 membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);
             }

@@ -42,7 +42,7 @@ public final class JobExecutor {
         this.failureListener = failureListener;
 
         clock.schedulePeriodicTask(
-                StallMonitor.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
+                StallDetector.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
     }
 
     /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */
@@ -83,6 +83,10 @@ public final class JobExecutor {
 
     public void handleLoss(List<String> nodeIds, String cause) {
         executionsByJobId.values().forEach(execution -> execution.handleLoss(nodeIds, cause));
+    }
+
+    public void handleSlowWorkers(List<String> workerIds) {
+        executionsByJobId.values().forEach(execution -> execution.handleSlowWorkers(workerIds));
     }
 
     public void handleWorkerMessage(WorkerSession session, NodeMessage message) {

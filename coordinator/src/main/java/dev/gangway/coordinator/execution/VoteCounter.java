@@ -12,10 +12,6 @@ final class VoteCounter {
         votes.merge(nodeId, count, Double::sum);
     }
 
-    double getVotes(String nodeId) {
-        return votes.getOrDefault(nodeId, 0.0);
-    }
-
     int countNodes() {
         return votes.size();
     }

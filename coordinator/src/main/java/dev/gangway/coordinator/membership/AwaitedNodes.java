@@ -18,7 +18,7 @@ final class AwaitedNodes {
     static final long GRACE_MS = 2_500;
 
     private static final long MAX_INITIAL_GRACE_MS = 30_000;
-    private static final double SLOW_ROUND_TRIP_MS = 40;
+    private static final double SLOW_DELAY_MS = 40;
 
     private final LeaderClock clock;
 
@@ -85,6 +85,6 @@ final class AwaitedNodes {
     }
 
     private boolean answersSlowly(Session session) {
-        return session.getRoundTrips().computeMeanMs(graceStartMs) >= SLOW_ROUND_TRIP_MS;
+        return session.getDelays().computeMeanMs(graceStartMs) >= SLOW_DELAY_MS;
     }
 }

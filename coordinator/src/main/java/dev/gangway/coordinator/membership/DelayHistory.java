@@ -4,14 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 
-/** The delays of one kind that one node had in the last {@link #PERIOD_MS}. Times are those of the leader's clock. */
+/** The delays that one node had in the last {@link #PERIOD_MS}. Times are those of the leader's clock. */
 final class DelayHistory {
     static final long PERIOD_MS = 15_000;
 
     /** A delay is sustained only over this many samples, however long they took, so one pause never is. */
     private static final int MIN_SUSTAINED_SAMPLE_COUNT = 5;
-
-    private static final int MAX_SAMPLE_COUNT = 256;
 
     private record Sample(long timeMs, double delayMs) {}
 
@@ -19,7 +17,7 @@ final class DelayHistory {
 
     void addSample(long nowMs, double delayMs) {
         samples.add(new Sample(nowMs, delayMs));
-        while (samples.size() > MAX_SAMPLE_COUNT || nowMs - samples.element().timeMs() > PERIOD_MS) {
+        while (nowMs - samples.element().timeMs() > PERIOD_MS) {
             samples.remove();
         }
     }

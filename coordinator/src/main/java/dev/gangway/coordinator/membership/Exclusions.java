@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps work away from nodes that keep failing. Each fault adds to a node's score. From a score of {@link #THRESHOLD}
- * the node is excluded, for a time that doubles with each further point, and then for as long as it answers more slowly
+ * the node is excluded, for a time that doubles with each further multiple of it, and then for as long as it is slower
  * than its peers. A period without a fault resets the score. Exclusions in force are replicated; lower scores are not.
  */
 public final class Exclusions {
@@ -28,12 +28,8 @@ public final class Exclusions {
         LOST(1),
         /** An error or a broken connection ended an attempt. Excludes on the second occurrence. */
         ERROR(2),
-        /** The node is alive and blocks a job. Excludes at once. */
-        BLOCKING(3),
-        /** The node's host cannot exchange frames with another. Only a new attempt shows whether that has ended. */
-        BROKEN_LINK(4),
-        /** The node slows a job. Excludes for longer, since each new trial slows the job until it is detected again. */
-        SLOW(5);
+        /** The node is alive, and blocks or slows a job. Excludes at once. */
+        BLOCKING(3);
 
         private final int points;
 
@@ -47,11 +43,10 @@ public final class Exclusions {
 
     private static final Logger LOG = LoggerFactory.getLogger(Exclusions.class);
     private static final int THRESHOLD = 3;
-    private static final int MAX_SCORE = THRESHOLD + 5;
-    private static final long MIN_DURATION_MS = 10_000;
+    private static final int MAX_SCORE = 4 * THRESHOLD;
+    private static final long MIN_DURATION_MS = 30_000;
     private static final long SCORE_RESET_MS = 120_000;
     private static final long CHECK_INTERVAL_MS = 250;
-    private static final long EXTENSION_MS = 2_000;
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -92,14 +87,6 @@ public final class Exclusions {
         return nodes.stream().filter(node -> isExcluded(node.getNodeId())).count();
     }
 
-    /**
-     * The others take a slow node's load. If they then become slow in turn, the load is the cause, so a quarter is the
-     * limit.
-     */
-    public boolean mayExcludeSlowNode(Collection<? extends Session> peers) {
-        return countExcluded(peers) < Math.max(1, peers.size() / 4);
-    }
-
     public void clearFaults(Transaction transaction, String nodeId) {
         exclusions.remove(nodeId);
         transaction.addChange(new Change.DeleteExclusion(nodeId));
@@ -110,15 +97,16 @@ public final class Exclusions {
     }
 
     private static long computeDurationMs(int score) {
-        return score < THRESHOLD ? 0 : MIN_DURATION_MS << (score - THRESHOLD);
+        return score < THRESHOLD ? 0 : MIN_DURATION_MS << (score / THRESHOLD - 1);
     }
 
     private void maintainExclusions() {
         long nowMs = clock.getTimeMs();
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
+        long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
         exclusions.replaceAll((nodeId, exclusion) ->
-                isExcluded(nodeId) && exclusion.endMs() - nowMs < EXTENSION_MS / 2 && isLagging.test(nodeId)
-                        ? new Exclusion(exclusion.score(), exclusion.endMs() + EXTENSION_MS, exclusion.cause())
+                isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)
+                        ? new Exclusion(exclusion.score(), minEndMs, exclusion.cause())
                         : exclusion);
         replicateExclusions();
     }

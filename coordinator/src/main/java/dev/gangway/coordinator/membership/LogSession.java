@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import java.util.Collection;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorSession;
@@ -17,8 +18,6 @@ public final class LogSession extends Session {
     private final Map<Integer, ShardReport> reports = new HashMap<>();
     private NodeMessage.LogHeartbeat heartbeat =
             new NodeMessage.LogHeartbeat(0, 0, 0, List.of(), List.of(), List.of(), DiskForecast.NONE, 0);
-    private final DelayHistory writeDelays = new DelayHistory();
-    private final DelayHistory diskDelays = new DelayHistory();
     private long lastHeartbeatMs;
     private long lastSlowMs;
 
@@ -56,27 +55,20 @@ public final class LogSession extends Session {
         newHeartbeat.shards().forEach(report -> reports.put(report.shardId(), report));
     }
 
-    DelayHistory getWriteDelays() {
-        return writeDelays;
+    boolean isLeader() {
+        return heartbeat.shards().stream().anyMatch(report -> report.state() == ShardReport.State.LEADING);
     }
 
-    /** The write delays as a follower, which include no other node's. */
-    DelayHistory getDiskDelays() {
-        return diskDelays;
-    }
-
-    void sampleWriteDelay(long nowMs) {
-        writeDelays.addSample(nowMs, (double) findWriteDelayMs(heartbeat));
-        diskDelays.addSample(nowMs, (double) findDelayMs(heartbeat, ShardReport.State.FOLLOWING));
-    }
-
-    boolean isFollowerOf(LogSession leader) {
-        return leader.heartbeat.shards().stream().anyMatch(led -> {
-            ShardReport own = findReport(led.shardId());
-            return led.state() == ShardReport.State.LEADING
-                    && own != null
-                    && own.state() == ShardReport.State.FOLLOWING;
-        });
+    /** The age of the oldest unfinished write. A wait for a quorum counts only if no other node's disk explains it. */
+    long computeWriteDelayMs(Collection<LogSession> logNodes) {
+        long diskDelayMs = findDelayMs(heartbeat, ShardReport.State.FOLLOWING);
+        long commitDelayMs = findDelayMs(heartbeat, ShardReport.State.LEADING);
+        boolean explained = commitDelayMs <= diskDelayMs
+                || logNodes.stream()
+                        .filter(node -> !node.equals(this) && node.isAlive())
+                        .mapToLong(node -> findDelayMs(node.heartbeat, ShardReport.State.FOLLOWING))
+                        .anyMatch(delayMs -> SlowNodeDetector.OUTLIER_FACTOR * delayMs > commitDelayMs);
+        return explained ? diskDelayMs : commitDelayMs;
     }
 
     /** The age of the oldest unfinished operation of a healthy replica. */

@@ -37,6 +37,9 @@ public final class Membership {
         /** The nodes were alive or awaited, and are now neither. */
         void onLoss(List<String> nodeIds, String cause);
 
+        /** The workers have just been excluded, because they are far slower than their peers. */
+        void onSlowWorkers(List<String> workerIds);
+
         /** A restart that waited for {@link #isAwaitingWorkers} may proceed. */
         void onHostVerified();
 
@@ -51,7 +54,7 @@ public final class Membership {
     private final Listener listener;
     private final FailureDetector detector;
     private final Exclusions exclusions;
-    private final DelayMonitor delays;
+    private final SlowNodeDetector slowNodes;
     private final HostVerifier hostVerifier;
     private final WorkerProbes workerProbes;
     private final AwaitedNodes awaited;
@@ -71,7 +74,7 @@ public final class Membership {
         this.listener = listener;
         detector = new FailureDetector(clock);
         exclusions = new Exclusions(clock, store, this::isLagging);
-        delays = new DelayMonitor(clock, workers.values(), logNodes.values(), exclusions::isExcluded);
+        slowNodes = new SlowNodeDetector(clock, workers.values(), logNodes.values(), exclusions, listener::onSlowWorkers);
         hostVerifier = new HostVerifier(clock, detector, lost -> {
             declareLost(lost, "did not answer after another worker of its host was lost");
             listener.onHostVerified();
@@ -99,8 +102,8 @@ public final class Membership {
         return validator.listRefusals();
     }
 
-    public DelayMonitor getDelays() {
-        return delays;
+    public SlowNodeDetector getSlowNodes() {
+        return slowNodes;
     }
 
     /** Includes silent sessions. */
@@ -205,7 +208,7 @@ public final class Membership {
 
     private boolean isLagging(String nodeId) {
         Session session = sessions.get(nodeId);
-        return session != null && delays.isLagging(session);
+        return session != null && slowNodes.isLagging(session);
     }
 
     private List<WorkerSession> listLiveWorkers(String host) {
@@ -265,8 +268,13 @@ public final class Membership {
             workerProbes.handleReply(session, reply.timeNs());
             return;
         }
-        if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
+        if (message instanceof NodeMessage.WorkerHeartbeat heartbeat && session instanceof WorkerSession worker) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
+            worker.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
+        } else if (message instanceof NodeMessage.EpochPrepared report
+                && report.slowestBarrier() != null
+                && session instanceof WorkerSession worker) {
+            worker.recordBarrier(report.slowestBarrier());
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
             log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);

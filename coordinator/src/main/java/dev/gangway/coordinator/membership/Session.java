@@ -16,9 +16,10 @@ public abstract sealed class Session permits WorkerSession, LogSession {
     private final long incarnation;
     private final String host;
     private final Liveness liveness;
-    private final DelayHistory roundTrips = new DelayHistory();
+    private final DelayHistory delays = new DelayHistory();
     private final HeartbeatTimer heartbeatTimer = new HeartbeatTimer();
     private int unansweredProbeCount;
+    private long workDelayMs;
 
     private long clockOffsetMs;
 
@@ -117,13 +118,18 @@ public abstract sealed class Session permits WorkerSession, LogSession {
         return liveness;
     }
 
-    final DelayHistory getRoundTrips() {
-        return roundTrips;
+    final DelayHistory getDelays() {
+        return delays;
+    }
+
+    /** The time that the node's own work takes, which is added to the round trip of the next probe. */
+    final void setWorkDelayMs(long delayMs) {
+        workDelayMs = delayMs;
     }
 
     final void recordProbeReply(long nowMs, long roundTripNs) {
         unansweredProbeCount--;
-        roundTrips.addSample(nowMs, (double) roundTripNs / 1e6);
+        delays.addSample(nowMs, (double) roundTripNs / 1e6 + (double) workDelayMs);
     }
 
     /** Whether heartbeats may be rare in both directions. */

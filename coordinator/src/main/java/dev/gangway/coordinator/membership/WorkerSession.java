@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.membership;
 
+import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,8 +17,15 @@ public final class WorkerSession extends Session {
      */
     public record HeldAttempt(long jobId, boolean stopped) {}
 
+    /** The unread records of a member above which it has a backlog. */
+    private static final long MAX_STEADY_LAG = 10_000;
+
     private final NodeMessage.RegisterWorker registration;
     private final Map<Long, HeldAttempt> heldAttempts = new TreeMap<>();
+    /** Of the slowest barrier since the last sample; -1 if none has finished. */
+    private long operatorDelayMs = -1;
+
+    private long lastBacklogMs = Long.MIN_VALUE;
 
     WorkerSession(NodeConnection connection, NodeMessage.RegisterWorker registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
@@ -32,6 +40,32 @@ public final class WorkerSession extends Session {
     /** By attempt number. The caller records here what it tells the worker. */
     public Map<Long, HeldAttempt> getHeldAttempts() {
         return heldAttempts;
+    }
+
+    void recordHeartbeat(NodeMessage.WorkerHeartbeat heartbeat, long nowMs) {
+        if (heartbeat.members().stream()
+                .map(NodeMessage.MemberProgress::metrics)
+                .anyMatch(metrics -> metrics != null && metrics.inputLag() > MAX_STEADY_LAG)) {
+            lastBacklogMs = nowMs;
+        }
+    }
+
+    boolean hadBacklogSince(long startMs) {
+        return lastBacklogMs >= startMs;
+    }
+
+    void recordBarrier(BarrierTrace trace) {
+        operatorDelayMs = Math.max(operatorDelayMs, trace.sumOperatorUs() / 1000);
+    }
+
+    /** Keeps the previous sample until a barrier finishes, so one long pause is one sample. */
+    void sampleOperatorDelay(boolean included) {
+        if (!included || !isBusy()) {
+            setWorkDelayMs(0);
+        } else if (operatorDelayMs >= 0) {
+            setWorkDelayMs(operatorDelayMs);
+        }
+        operatorDelayMs = -1;
     }
 
     @Override

@@ -63,7 +63,6 @@ public final class ShardLeaderSupervisor {
     private final MetadataStore store;
     private final Membership membership;
     private final ShardHealth health;
-    private final BacklogDetector backlogs;
     private final Map<Integer, ShardTimes> shardTimes = new HashMap<>();
     private final Map<String, Long> lastDownMsByNode = new HashMap<>();
 
@@ -72,11 +71,7 @@ public final class ShardLeaderSupervisor {
         this.store = store;
         this.membership = membership;
         health = new ShardHealth(membership);
-        backlogs = new BacklogDetector(clock, store);
-        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, () -> {
-            excludeSlowLeaders();
-            superviseLeaders();
-        });
+        clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::superviseLeaders);
         clock.schedulePeriodicTask(REBALANCE_INTERVAL_MS, this::rebalanceLeaders);
     }
 
@@ -107,20 +102,6 @@ public final class ShardLeaderSupervisor {
             }
         }
         store.proposeChanges(changes);
-    }
-
-    private void excludeSlowLeaders() {
-        for (LogSession node : membership.getDelays().findSlowLogNodes(backlogs.hasRecentBacklog())) {
-            String nodeId = node.getNodeId();
-            if (isAcceptableLeader(nodeId)
-                    && membership.getExclusions().mayExcludeSlowNode(membership.getLogNodes())
-                    && store.getProposed().getShards().stream()
-                            .anyMatch(shard -> shard.leader().equals(nodeId))) {
-                membership
-                        .getExclusions()
-                        .recordFault(nodeId, Exclusions.Fault.SLOW, "answers or writes far more slowly than its peers");
-            }
-        }
     }
 
     /** Returns the replicas that should replace the shard's leader; none if it stays. */
@@ -221,7 +202,7 @@ public final class ShardLeaderSupervisor {
                     && shard.replicas().contains(preferred.getNodeId())
                     && !preferred.getNodeId().equals(shard.leader())
                     && isAcceptableLeader(preferred.getNodeId())
-                    && !membership.getDelays().isLagging(preferred)
+                    && !membership.getSlowNodes().isLagging(preferred)
                     && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
                     && clock.getTimeMs() - trackShard(shard).stableSinceMs >= STABLE_PERIOD_MS) {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
@@ -249,7 +230,7 @@ public final class ShardLeaderSupervisor {
                         .filter(peer -> shard.replicas().contains(peer) && !peer.equals(shard.leader()))
                         .count())
                 .thenComparing(node -> countLedShards(shards, node, isPairedShard) == 0)
-                .thenComparing(membership.getDelays()::isLagging)
+                .thenComparing(membership.getSlowNodes()::isLagging)
                 .thenComparingLong(node -> countLedShards(shards, node, other -> true));
     }
 

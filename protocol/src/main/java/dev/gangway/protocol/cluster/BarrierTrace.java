@@ -16,6 +16,12 @@ public record BarrierTrace(long watermarkLagMs, int[] stepDurationsUs) {
         return watermarkLagMs + (getFirstShuffleUs() + sumProcessingUs()) / 1000;
     }
 
+    /** The steps in which the member waits for no other node. */
+    @SuppressWarnings("EnumOrdinal") // The wire form is an array in step order.
+    public long sumOperatorUs() {
+        return (long) stepDurationsUs[EpochStep.DEDUPLICATE.ordinal()] + stepDurationsUs[EpochStep.WINDOWS.ordinal()];
+    }
+
     /** The first shuffle is left out, because a source that is ahead of the others waits there. */
     public long sumProcessingUs() {
         long durationUs = 0;

@@ -1,0 +1,222 @@
+package dev.gangway.coordinator.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Exclusions;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.shard.ShardHealth;
+import dev.gangway.protocol.control.NodeMessage.MemberProgress;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Excludes the live node that keeps an attempt from advancing. It follows what the members at the lowest durable
+ * watermark wait for: a log node, nothing, or other workers. See journal/slow-nodes.md.
+ */
+final class StallDetector {
+    static final long CHECK_INTERVAL_MS = 250;
+
+    private static final long STALL_TIMEOUT_MS = 3_000;
+    /** Also for {@code Prepare}, and the upper bound of the other timeouts. A new attempt may run on cold code. */
+    private static final long START_TIMEOUT_MS = 15_000;
+    /** Above two consecutive retransmission timeouts of TCP and one epoch. */
+    private static final long LINK_TIMEOUT_MS = 1_000;
+    /** Reports and operations are current within this time. */
+    private static final long MAX_DELAY_MS = 500;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final ShardHealth health;
+    private final AttemptDriver driver;
+    private final MemberProgress[] progressByMember;
+    private final long[] receiveTimesMs;
+    /** The last time at which no node was to blame: the log was unhealthy, nodes were missing, or a restore advanced. */
+    private long timerStartMs;
+    /** The last check at which the waits did not point to a link. */
+    private long linksHealthyMs;
+
+    StallDetector(LeaderClock clock, MetadataStore store, Membership membership, AttemptDriver driver) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        this.driver = driver;
+        health = new ShardHealth(membership);
+        progressByMember = IntStream.range(0, driver.getGroup().members().size())
+                .mapToObj(index -> new MemberProgress(0, index, Long.MIN_VALUE, 0, List.of(), 0, false, null))
+                .toArray(MemberProgress[]::new);
+        receiveTimesMs = new long[progressByMember.length];
+        timerStartMs = clock.getTimeMs();
+    }
+
+    void recordProgress(MemberProgress progress) {
+        progressByMember[progress.memberIndex()] = progress;
+        receiveTimesMs[progress.memberIndex()] = clock.getTimeMs();
+    }
+
+    long countRestoringMembers() {
+        return Stream.of(progressByMember).filter(MemberProgress::restoring).count();
+    }
+
+    /** Returns a failure if the attempt must restart without a node. */
+    @Nullable
+    AttemptFailure checkProgress() {
+        long nowMs = clock.getTimeMs();
+        if (membership.isIncomplete() || !driver.isFenced() || !isLogHealthy() || isRestoreAdvancing()) {
+            timerStartMs = nowMs;
+        }
+        long stallMs = nowMs - Math.max(timerStartMs, driver.getLastProgressMs());
+        if (stallMs < CHECK_INTERVAL_MS) {
+            linksHealthyMs = nowMs;
+            return null;
+        } else if (!driver.isStarted()) {
+            String workerId = driver.getUnpreparedWorkers().iterator().next();
+            return stallMs < START_TIMEOUT_MS ? null : excludeWorker(workerId, "did not prepare in " + stallMs + " ms");
+        }
+        return findBlockingNode(stallMs);
+    }
+
+    private @Nullable AttemptFailure findBlockingNode(long stallMs) {
+        long nowMs = clock.getTimeMs();
+        List<MemberProgress> blocked = listBlockedMembers();
+        boolean waitForWorkers = blocked.stream().allMatch(this::isWaitingForWorkers);
+        // If the members at the earliest shuffle step wait for responsive workers, those have sent their frames.
+        String host = waitForWorkers && Arrays.stream(receiveTimesMs).allMatch(timeMs -> nowMs - timeMs < MAX_DELAY_MS)
+                ? countEarliestWaits(blocked, true).findMostVotedNode()
+                : null;
+        linksHealthyMs = host == null ? nowMs : linksHealthyMs;
+        long timeoutMs = scaleTimeoutMs(STALL_TIMEOUT_MS, 4, membership.getTimeoutMs());
+        // While a worker is excluded, general packet loss is as likely as a second broken link.
+        boolean firstLink = membership.getExclusions().countExcluded(membership.getWorkers()) == 0;
+        long linkTimeoutMs = scaleTimeoutMs(LINK_TIMEOUT_MS * (driver.hasCommitted() ? 1 : 2), 2, 0);
+        // Members report at different instants, so only a wait that lasts is evidence.
+        if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS && stallMs >= (firstLink ? linkTimeoutMs : timeoutMs)) {
+            String cause = "cannot exchange frames with another host";
+            membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause);
+            return new AttemptFailure(null, "host " + host + " " + cause, false);
+        } else if (stallMs < timeoutMs) {
+            return null;
+        } else if (blocked.stream().anyMatch(member -> !listAwaitedLogNodes(member).isEmpty())) {
+            return handleLogWait(blocked, stallMs);
+        } else if (!driver.hasCommitted() && stallMs < START_TIMEOUT_MS) {
+            return null;
+        }
+        String workerId = blocked.stream()
+                .filter(member -> member.waitingFor().isEmpty())
+                .max(Comparator.comparingLong(MemberProgress::stalledMs))
+                .map(this::getWorkerId)
+                .orElseGet(() -> countEarliestWaits(blocked, false).findMostVotedNode());
+        return workerId == null ? null : excludeWorker(workerId, "blocked the job for " + stallMs + " ms");
+    }
+
+    /** On overloaded hosts, a timeout grows with the delays that the attempt has recently survived. */
+    private long scaleTimeoutMs(long timeoutMs, int factor, long delayMs) {
+        long survivedMs = Math.max(delayMs, driver.getMetrics().getRecentMaxProgressGapMs());
+        return Math.max(timeoutMs, Math.min(START_TIMEOUT_MS, factor * survivedMs));
+    }
+
+    /**
+     * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker
+     * that then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
+     * the log is probably overloaded.
+     */
+    private @Nullable AttemptFailure handleLogWait(List<MemberProgress> blocked, long stallMs) {
+        VoteCounter logNodes = new VoteCounter();
+        VoteCounter workers = new VoteCounter();
+        for (MemberProgress member : blocked) {
+            for (String nodeId : listAwaitedLogNodes(member)) {
+                logNodes.addVotes(nodeId, 1);
+                workers.addVotes(getWorkerId(member), 1);
+            }
+        }
+        Exclusions exclusions = membership.getExclusions();
+        String logNodeId = requireNonNull(logNodes.findMostVotedNode());
+        boolean leadersCanMove = membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId);
+        boolean firstNode = logNodes.countNodes() == 1 && exclusions.countExcluded(membership.getLogNodes()) == 0;
+        if (!(leadersCanMove && firstNode)
+                && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
+            return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
+        } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
+            exclusions.recordFault(
+                    logNodeId, Exclusions.Fault.BLOCKING, "does not answer " + workers.countNodes() + " workers");
+            timerStartMs = clock.getTimeMs();
+        }
+        return null;
+    }
+
+    private List<MemberProgress> listBlockedMembers() {
+        long watermark = Stream.of(progressByMember)
+                .mapToLong(MemberProgress::durableWatermark)
+                .min()
+                .orElseThrow();
+        return Stream.of(progressByMember)
+                .filter(member -> member.durableWatermark() == watermark)
+                .toList();
+    }
+
+    /**
+     * Votes for the awaited workers, or with {@code byHost} for both hosts of each wait that crosses hosts. Members at
+     * later shuffle steps wait for relays, which only pass the delay on.
+     */
+    private VoteCounter countEarliestWaits(List<MemberProgress> blocked, boolean byHost) {
+        int step = blocked.stream().mapToInt(MemberProgress::shuffleStep).min().orElseThrow();
+        VoteCounter votes = new VoteCounter();
+        for (MemberProgress member : blocked) {
+            for (String awaitedId : member.shuffleStep() == step ? member.waitingFor() : List.<String>of()) {
+                WorkerSession waiting = membership.findLiveWorker(getWorkerId(member));
+                WorkerSession awaited = membership.findLiveWorker(awaitedId);
+                if (!byHost) {
+                    votes.addVotes(awaitedId, 1.0 / member.waitingFor().size());
+                } else if (waiting != null && awaited != null && !waiting.getHost().equals(awaited.getHost())) {
+                    votes.addVotes(waiting.getHost(), 1);
+                    votes.addVotes(awaited.getHost(), 1);
+                }
+            }
+        }
+        return votes;
+    }
+
+    private boolean isWaitingForWorkers(MemberProgress member) {
+        return !member.waitingFor().isEmpty() && driver.getWorkerIds().containsAll(member.waitingFor());
+    }
+
+    /** A member that the log has just answered only waits for its next request. */
+    private List<String> listAwaitedLogNodes(MemberProgress member) {
+        return member.waitingFor().stream()
+                .filter(nodeId -> member.stalledMs() >= MAX_DELAY_MS
+                        && store.getCommitted().findLogNode(nodeId) != null)
+                .toList();
+    }
+
+    private boolean isRestoreAdvancing() {
+        return Stream.of(progressByMember)
+                .anyMatch(member -> member.restoring() && member.stalledMs() < STALL_TIMEOUT_MS);
+    }
+
+    private boolean isLogHealthy() {
+        Metadata metadata = store.getCommitted();
+        JobDefinition job = metadata.getJob(driver.getJobId()).definition();
+        return Stream.concat(
+                        job.listShardIds().stream(), metadata.getTopic(job.inputTopicId()).info().shardIds().stream())
+                .map(shardId -> health.findServingReport(metadata.getShard(shardId)))
+                .allMatch(report -> report != null && report.stalledMs() < MAX_DELAY_MS);
+    }
+
+    private AttemptFailure excludeWorker(String workerId, String cause) {
+        membership.getExclusions().recordFault(workerId, Exclusions.Fault.BLOCKING, cause);
+        return new AttemptFailure(workerId, "worker " + workerId + " " + cause, false);
+    }
+
+    private String getWorkerId(MemberProgress member) {
+        return driver.getGroup().members().get(member.memberIndex()).workerId();
+    }
+}

@@ -1,0 +1,123 @@
+package dev.gangway.coordinator.membership;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
+ * its event loop, plus the time that its own work takes. See journal/slow-nodes.md.
+ */
+public final class SlowNodeDetector {
+    public static final String CAUSE = "is far slower than its peers";
+
+    static final int OUTLIER_FACTOR = 5;
+    private static final long BACKLOG_LIMIT_MS = 200;
+    private static final double LAG_FACTOR = 1.5;
+    private static final double LAG_MARGIN_MS = 4;
+
+    /**
+     * A node is slow if, for two thirds of {@code periodMs}, its delay reaches {@code limitMs} and
+     * {@link #OUTLIER_FACTOR} times the median. If the median reaches {@code limitMs} too, the cluster is overloaded.
+     *
+     * @param probeIntervalMs does not divide the 100 ms period of a CPU quota, so the probes meet all of its phases
+     */
+    private record Role(long limitMs, long periodMs, long probeIntervalMs) {}
+
+    private static final Role LOG_NODE = new Role(25, 1_500, 77);
+    /** Moving a worker restarts its group, so it takes more evidence than moving a shard's leader. */
+    private static final Role WORKER = new Role(100, 3_000, 223);
+
+    private final LeaderClock clock;
+    private final Collection<WorkerSession> workers;
+    private final Collection<LogSession> logNodes;
+    private final Exclusions exclusions;
+    private final Consumer<List<String>> slowWorkerListener;
+
+    /** The collections are live views. {@code slowWorkerListener} receives the ids of newly excluded workers. */
+    SlowNodeDetector(
+            LeaderClock clock,
+            Collection<WorkerSession> workers,
+            Collection<LogSession> logNodes,
+            Exclusions exclusions,
+            Consumer<List<String>> slowWorkerListener) {
+        this.clock = clock;
+        this.workers = workers;
+        this.logNodes = logNodes;
+        this.exclusions = exclusions;
+        this.slowWorkerListener = slowWorkerListener;
+        clock.schedulePeriodicTask(LOG_NODE.probeIntervalMs(), this::checkLogNodes);
+        clock.schedulePeriodicTask(WORKER.probeIntervalMs(), this::checkWorkers);
+    }
+
+    /** Whether the mean delay is noticeably above the median node's. That shows even while the node has no work. */
+    public boolean isLagging(Session node) {
+        long startMs = clock.getTimeMs() - DelayHistory.PERIOD_MS;
+        double medianMs = computeMedianMs(node instanceof LogSession ? logNodes : workers, startMs);
+        return node.getDelays().computeMeanMs(startMs) > LAG_FACTOR * medianMs + LAG_MARGIN_MS;
+    }
+
+    private void checkLogNodes() {
+        logNodes.forEach(node -> node.setWorkDelayMs(node.computeWriteDelayMs(logNodes)));
+        Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
+        for (LogSession node : listSlowNodes(logNodes, LOG_NODE, 1)) {
+            if (node.isLeader() && mayExcludeNode(logNodes)) {
+                exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
+            }
+        }
+    }
+
+    private void checkWorkers() {
+        // Skewed input makes each of its owners slow in turn, so operator time excludes one worker at most.
+        boolean includeOperators = exclusions.countExcluded(workers) == 0;
+        List<WorkerSession> probed = workers.stream()
+                .filter(worker -> worker.isBusy() || exclusions.isExcluded(worker.getNodeId()))
+                .toList();
+        probed.forEach(worker -> worker.sampleOperatorDelay(includeOperators));
+        Session.sendProbeUnlessPending(probed, clock.getNanoTime());
+        List<String> slowHosts = listSlowNodes(probed, WORKER, 1).stream()
+                .filter(worker -> !worker.getLiveness().isWarmingUp(clock.getTimeMs()))
+                .map(Session::getHost)
+                .toList();
+        if (!slowHosts.isEmpty() && mayExcludeNode(workers)) {
+            // The workers of a slow host reach the limit at different times, and each would cause a restart.
+            List<String> slowIds = listSlowNodes(probed, WORKER, 0.5).stream()
+                    .filter(worker -> slowHosts.contains(worker.getHost()))
+                    .map(Session::getNodeId)
+                    .toList();
+            slowIds.forEach(workerId -> exclusions.recordFault(workerId, Exclusions.Fault.BLOCKING, CAUSE));
+            slowWorkerListener.accept(slowIds);
+        }
+    }
+
+    /** The others take a slow node's load. If they then become slow in turn, the load is the cause. */
+    private boolean mayExcludeNode(Collection<? extends Session> nodes) {
+        return exclusions.countExcluded(nodes) < Math.max(1, nodes.size() / 4);
+    }
+
+    /** The nodes that are not yet excluded, and reach {@code limitShare} of both limits. */
+    private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role, double limitShare) {
+        long startMs = clock.getTimeMs() - role.periodMs();
+        // A backlog saturates healthy nodes.
+        boolean backlog = workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
+        long limitMs = backlog ? BACKLOG_LIMIT_MS : role.limitMs();
+        double medianMs = computeMedianMs(nodes, startMs);
+        double minDelayMs = limitShare * Math.max((double) limitMs, OUTLIER_FACTOR * medianMs);
+        return nodes.stream()
+                .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
+                .filter(node -> medianMs < limitMs && node.getDelays().computeSustainedMs(startMs) >= minDelayMs)
+                .toList();
+    }
+
+    /** The median of the mean delays; NaN, which satisfies no comparison, if fewer than 3 nodes have samples. */
+    private static double computeMedianMs(Collection<? extends Session> nodes, long startMs) {
+        double[] meansMs = nodes.stream()
+                .filter(Session::isAlive)
+                .mapToDouble(node -> node.getDelays().computeMeanMs(startMs))
+                .filter(Double::isFinite)
+                .sorted()
+                .toArray();
+        return meansMs.length < 3 ? Double.NaN : meansMs[(meansMs.length - 1) / 2];
+    }
+}
