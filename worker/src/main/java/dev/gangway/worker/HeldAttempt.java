@@ -29,7 +29,7 @@ final class HeldAttempt {
 
     /** The coordinator repeats its request for an epoch instead. */
     void addReport(NodeMessage report) {
-        if (!(report instanceof NodeMessage.EpochPrepared)) {
+        if (!(report instanceof NodeMessage.EpochPrepared || report instanceof NodeMessage.InputArrived)) {
             unsettledReports.add(report);
         }
     }

@@ -189,6 +189,10 @@ public final class AttemptDriver {
         }
     }
 
+    void handleInputArrived() {
+        committer.handleInputArrived();
+    }
+
     void handleRestored() {
         restartTimer.recordRestored();
     }

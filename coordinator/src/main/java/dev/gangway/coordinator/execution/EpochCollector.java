@@ -66,6 +66,12 @@ final class EpochCollector {
                 .anyMatch(report -> report.awaitsInput() && report.durableWatermark() == durableWatermark);
     }
 
+    /** Whether no member has rows pending. */
+    boolean isIdle() {
+        return getReports().stream()
+                .allMatch(report -> report.idle() && report.emitPositions().isEmpty());
+    }
+
     /** Returns null if a member has answered for another watermark, or a job's first commit would lack a partition. */
     Change.@Nullable CommitEpoch buildCommit(Job job, long timeMs) {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();

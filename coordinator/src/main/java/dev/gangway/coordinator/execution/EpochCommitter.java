@@ -23,6 +23,8 @@ final class EpochCommitter {
     private static final long INTERVAL_MS = 50;
     /** While a command or a restart waits for the next commit. */
     private static final long URGENT_INTERVAL_MS = 10;
+    /** While no member has rows pending. */
+    private static final long IDLE_INTERVAL_MS = 500;
     /** An attempt that has waited this long for its input's watermark is running, although it has not advanced. */
     private static final long INPUT_WAIT_MS = 300;
     /** Bounds the commands that wait for the metadata log. */
@@ -36,6 +38,10 @@ final class EpochCommitter {
     private long lastProgressMs;
     private long notAwaitingInputMs;
     private int pendingCommitCount;
+    /** Whether the current request tells the members that the job is idle. */
+    private boolean idle;
+    /** Whether a member has had input since such a request. */
+    private boolean inputArrived;
 
     EpochCommitter(LeaderClock clock, MetadataStore store, AttemptDriver driver, Job job) {
         this.clock = clock;
@@ -66,7 +72,7 @@ final class EpochCommitter {
                 collector.getEpoch(),
                 collector.getWatermark(),
                 committed.epoch(),
-                committed.watermark());
+                committed.watermark(), idle);
     }
 
     /** When the members last advanced their durable watermark, or had no input to do so. */
@@ -84,7 +90,7 @@ final class EpochCommitter {
         boolean awaitsInput = collector.awaitsInput();
         notAwaitingInputMs = awaitsInput ? notAwaitingInputMs : nowMs;
         if (awaitsInput || durableWatermark > collector.getWatermark()) {
-            driver.getMetrics().recordProgressGap(nowMs - lastProgressMs);
+            driver.getMetrics().recordProgressGap(nowMs - Math.max(lastProgressMs, idle ? requestMs : 0));
             lastProgressMs = nowMs;
         }
         driver.getMetrics().recordReports(collector.getReports());
@@ -94,9 +100,19 @@ final class EpochCommitter {
         }
         boolean urgent = job.state() == JobState.RECOVERING
                 || store.getProposed().findFence(job).pendingSwitch() != null;
+        boolean staysIdle = !urgent && collector.isIdle();
+        long intervalMs = urgent ? URGENT_INTERVAL_MS : idle && staysIdle ? IDLE_INTERVAL_MS : INTERVAL_MS;
+        long nextEpoch = collector.getEpoch() + 1;
         clock.scheduleMs(
-                Math.max(0, requestMs + (urgent ? URGENT_INTERVAL_MS : INTERVAL_MS) - nowMs),
-                () -> requestEpoch(durableWatermark));
+                inputArrived ? 0 : Math.max(0, requestMs + intervalMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));
+    }
+
+    /** The next request ends the idle period on all members, so it is sent as soon as the current one is answered. */
+    void handleInputArrived() {
+        inputArrived = idle;
+        if (inputArrived && collector.isComplete()) {
+            requestEpoch(collector.getEpoch() + 1, false);
+        }
     }
 
     /** A job's first commit records where it starts to read, before any row depends on that. */
@@ -123,12 +139,14 @@ final class EpochCommitter {
                 List.of(commit, new Change.PublishWatermark(job.id(), visibleWatermark)), () -> pendingCommitCount--);
     }
 
-    private void requestEpoch(long watermark) {
-        if (!driver.isStopped()) {
+    private void requestEpoch(long epoch, boolean membersAreIdle) {
+        if (!driver.isStopped() && epoch > collector.getEpoch()) {
             requestMs = clock.getTimeMs();
+            idle = membersAreIdle && !inputArrived;
+            inputArrived = false;
             collector = new EpochCollector(
-                    collector.getEpoch() + 1,
-                    watermark,
+                    epoch,
+                    collector.findDurableWatermark(),
                     driver.getGroup().members().size());
             Session.broadcastMessage(driver.listSessions(), buildRequest());
         }

@@ -166,6 +166,8 @@ public final class Execution {
                 driver.stop();
                 handleError(session, new NodeMessage.AttemptFailed(report.attempt(), violation, null, false));
             }
+        } else if (report instanceof NodeMessage.InputArrived) {
+            driver.handleInputArrived();
         } else if (report instanceof NodeMessage.Restored) {
             driver.handleRestored();
         } else {

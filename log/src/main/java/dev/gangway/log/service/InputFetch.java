@@ -1,12 +1,13 @@
 package dev.gangway.log.service;
 
+import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's read of an input shard. It waits until the committed clock has reached the requested time. */
+/** A worker's read of an input shard. It waits until the committed clock has reached the requested time, or a record has arrived. */
 final class InputFetch implements WaitingRequests.Request {
     private final EventLoop loop;
     private final Shard shard;
@@ -26,7 +27,7 @@ final class InputFetch implements WaitingRequests.Request {
         Leader leader = shard.getServingLeader();
         if (leader == null) {
             rejectRequest();
-        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs()) {
+        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs() || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             cancelTimer();
             InputRequests.fetchInput(leader, request, responder);
         } else {
@@ -36,6 +37,13 @@ final class InputFetch implements WaitingRequests.Request {
             return false;
         }
         return true;
+    }
+
+    private boolean hasUnreadRecord(ShardStore store) {
+        return request.positions().stream().anyMatch(position -> {
+            int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
+            return store.getIndex().getEndOffset(slot) > position.offset();
+        });
     }
 
     private void advanceClock() {

@@ -115,6 +115,11 @@ public final class PartitionReader extends PartitionCursor {
         return rangeReader;
     }
 
+    /** Of the scanned records; {@link Long#MIN_VALUE} if there is none. */
+    public long getMaxEffectiveTime() {
+        return maxEffectiveTime;
+    }
+
     /** The scanned records that are not yet pushed. */
     public long getDeferredCount() {
         return deferred.getRecordCount();

@@ -41,9 +41,9 @@ final class ControlFormats {
                     .writeLong(request.epoch())
                     .writeLong(request.watermark())
                     .writeLong(request.committedEpoch())
-                    .writeLong(request.committedWatermark()),
+                    .writeLong(request.committedWatermark()).writeBoolean(request.idle()),
             in -> new CoordinatorMessage.PrepareEpoch(
-                    in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+                    in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
 
     static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(
             EpochPrepared.class,
@@ -53,7 +53,7 @@ final class ControlFormats {
                         .writeLong(report.epoch())
                         .writeLong(report.watermark())
                         .writeLong(report.durableWatermark())
-                        .writeBoolean(report.awaitsInput());
+                        .writeBoolean(report.awaitsInput()).writeBoolean(report.idle());
                 CHECKPOINT.writeList(out, report.checkpoints());
                 EMIT_POSITION.writeList(out, report.emitPositions());
                 RecordCounts counts = report.counts();
@@ -75,7 +75,7 @@ final class ControlFormats {
                     in.readLong(),
                     in.readLong(),
                     in.readLong(),
-                    in.readBoolean(),
+                    in.readBoolean(),in.readBoolean(),
                     CHECKPOINT.readList(in),
                     EMIT_POSITION.readList(in),
                     new RecordCounts(

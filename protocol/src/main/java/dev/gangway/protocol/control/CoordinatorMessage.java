@@ -86,8 +86,9 @@ public sealed interface CoordinatorMessage {
      * Asks each member for its part of a commit at {@code watermark}, and names the last commit. No row waits for it.
      *
      * @param watermark every member has reported that it is durable
+     * @param idle whether every member has reported that it is idle, so that barriers may be rare
      */
-    record PrepareEpoch(long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark)
+    record PrepareEpoch(long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle)
             implements CoordinatorMessage {}
 
     /**

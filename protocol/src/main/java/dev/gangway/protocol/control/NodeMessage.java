@@ -36,6 +36,7 @@ public sealed interface NodeMessage {
                     DeleteGroup.class,
                     Reconnecting.class,
                     Restored.class,
+                    InputArrived.class,
                     RedirectReport.class));
 
     /** The first message of a connection. */
@@ -149,6 +150,9 @@ public sealed interface NodeMessage {
     /** One member has read the ids that it lacked from the changelog. Only the restart's timings depend on it. */
     record Restored(long attempt) implements AttemptReport {}
 
+    /** A member of an idle attempt has read a record, and needs the other members' barriers. */
+    record InputArrived(long attempt) implements AttemptReport {}
+
     /**
      * A member's answer to {@link CoordinatorMessage.PrepareEpoch}. The epoch can be committed if all members answer
      * with the same {@code watermark}.
@@ -156,6 +160,7 @@ public sealed interface NodeMessage {
      * @param watermark the requested one, unless a former leader has requested a higher one
      * @param durableWatermark the log has synced the member's changelog entries, unique rows and exceptions below it
      * @param awaitsInput whether only the watermark of its own input keeps {@code durableWatermark} from advancing
+     * @param idle whether no row of the input that it has read needs frequent barriers
      * @param checkpoints valid at {@code watermark}; of some of its partitions, and of all before the job's first commit
      * @param emitPositions all of its window key groups whose durable rows are behind {@code watermark}
      * @param counts the attempt's records below {@code watermark}
@@ -170,6 +175,7 @@ public sealed interface NodeMessage {
             long watermark,
             long durableWatermark,
             boolean awaitsInput,
+            boolean idle,
             List<SourceCheckpoint> checkpoints,
             List<EmitPosition> emitPositions,
             RecordCounts counts,

@@ -58,6 +58,7 @@ public sealed interface LogRequest {
      * and writes a clock entry if no batch advances it. So a reader asks in advance, and gets the input as it commits.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
+     * @param untilFirstRecord whether the leader also answers as soon as one of the partitions has an unread record
      */
     record FetchInput(
             long requestId,
@@ -65,6 +66,7 @@ public sealed interface LogRequest {
             int topicId,
             long topologyVersion,
             long minClockMs,
+            boolean untilFirstRecord,
             List<InputPosition> positions)
             implements LogRequest {
         public FetchInput {

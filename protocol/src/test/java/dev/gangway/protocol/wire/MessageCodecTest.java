@@ -46,7 +46,7 @@ final class MessageCodecTest {
                                         12)))),
                 arguments(
                         LogRequest.CODEC,
-                        new LogRequest.FetchInput(1, 2, 3, 4, 9, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
+                        new LogRequest.FetchInput(1, 2, 3, 4, 9, true, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
                 arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 8)),
                 arguments(
                         LogResponse.CODEC,
@@ -56,7 +56,7 @@ final class MessageCodecTest {
                         new LogResponse.Input(1, List.of(new LogResponse.InputPartition(2, 3, 4, 5, List.of(event))))),
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
-                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5)),
+                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true)),
                 arguments(
                         NodeMessage.CODEC,
                         new NodeMessage.EpochPrepared(
@@ -64,8 +64,7 @@ final class MessageCodecTest {
                                 2,
                                 3,
                                 4,
-                                13,
-                                true,
+                                13, true, false,
                                 List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
                                 List.of(new EmitPosition(8, 9, 10)),
                                 new RecordCounts(14, 15, 16, 17, 18, 19),

@@ -19,7 +19,7 @@ import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 
 /** An idempotent producer's queue for one partition. Like a stock producer, it retries until it is acknowledged. */
-final class PartitionWriter {
+public final class PartitionWriter {
     static final int MAX_IN_FLIGHT = 5;
     private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
     private static final long MAX_STOCK_BACKOFF_MS = 1_000;
@@ -49,7 +49,7 @@ final class PartitionWriter {
             List<EventSource.Value> values,
             Consumer<PartitionService.ProduceResult> callback) {}
 
-    PartitionWriter(SimulatedCluster cluster, History history, ProducerSettings settings, int partition) {
+    public PartitionWriter(SimulatedCluster cluster, History history, ProducerSettings settings, int partition) {
         this.cluster = cluster;
         this.history = history;
         this.settings = settings;
@@ -59,7 +59,7 @@ final class PartitionWriter {
         leaderId = cluster.getShard(topic, partition).leader();
     }
 
-    void addBatch(List<EventSource.Value> values) {
+    public void addBatch(List<EventSource.Value> values) {
         addBatch(values, result -> {});
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.operators.source.InputHistogram;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
@@ -9,10 +10,21 @@ import java.util.ArrayDeque;
  * Decides when a member's source sends a barrier, and at which watermark. Normally that is each multiple of the barrier
  * interval that its partitions reach. In a backlog, at most {@code barrierBytes} of its input are in flight. Its input
  * leads the committed epoch by at most {@code maxLeadBytes}, which bounds the undo history and a replay.
+ *
+ * <p>While no member has rows pending, the job is idle, and the interval is {@link #IDLE_INTERVAL_MS}.
  */
 final class BarrierPacer {
+    private static final int IDLE_INTERVAL_MS = 250;
+    /** Keeps a job with steady input from becoming idle between its records. */
+    private static final long IDLE_DELAY_MS = 1_000;
+
     private final InputHistogram histogram;
-    private final int intervalMs;
+    private final int activeIntervalMs;
+    private final int idleIntervalMs;
+    /** How long after a record's effective time a row can be due between two idle barriers. */
+    private final long rowDelayMs;
+
+    private final long baseWatermark;
     private final long endWatermark;
     private final long barrierBytes;
     private final long maxLeadBytes;
@@ -21,6 +33,7 @@ final class BarrierPacer {
 
     private long sentWatermark;
     private long committedBytes;
+    private boolean jobIdle;
     /** No row may depend on where a job starts to read before that is committed. */
     private boolean startCommitted;
 
@@ -31,7 +44,13 @@ final class BarrierPacer {
         this.histogram = histogram;
         this.barrierBytes = barrierBytes;
         this.maxLeadBytes = maxLeadBytes;
-        intervalMs = deployment.barrierIntervalMs();
+        activeIntervalMs = deployment.barrierIntervalMs();
+        idleIntervalMs = Math.max(IDLE_INTERVAL_MS, activeIntervalMs);
+        rowDelayMs = deployment.spec().windows().stream()
+                .filter(window -> window.slideMs() % idleIntervalMs != 0)
+                .mapToLong(window -> window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs())
+                .reduce(0, Math::max);
+        baseWatermark = deployment.base().watermark();
         endWatermark = deployment.bounds().endWatermark();
         sentWatermark = deployment.base().watermark();
         startCommitted = deployment.base().epoch() > 0;
@@ -46,7 +65,7 @@ final class BarrierPacer {
             return false;
         }
         long limit = Math.min(endWatermark, histogram.findLimit(barrierBytes));
-        long watermark = inputWatermark >= limit ? limit : Watermarks.roundDown(inputWatermark, intervalMs);
+        long watermark = inputWatermark >= limit ? limit : Watermarks.roundDown(inputWatermark, getIntervalMs());
         // Without the second condition, each small advance of the job's watermark would cause an equally small barrier.
         if (watermark <= sentWatermark || histogram.sumBytesBefore(sentWatermark, barrierBytes) > barrierBytes / 2) {
             return false;
@@ -65,7 +84,24 @@ final class BarrierPacer {
 
     /** How far {@code inputWatermark} is from its next barrier. */
     int computeRemainingMs(long inputWatermark) {
-        return intervalMs - Math.floorMod(inputWatermark, intervalMs);
+        return getIntervalMs() - Math.floorMod(inputWatermark, getIntervalMs());
+    }
+
+    int getIntervalMs() {
+        return jobIdle ? idleIntervalMs : activeIntervalMs;
+    }
+
+    boolean isJobIdle() {
+        return jobIdle;
+    }
+
+    void setJobIdle(boolean idle) {
+        jobIdle = idle;
+    }
+
+    /** Whether the records up to {@code maxEffectiveTime}, and those of earlier attempts, need no frequent barriers. */
+    boolean isIdle(long maxEffectiveTime) {
+        return histogram.getJobWatermark() > Math.max(baseWatermark, maxEffectiveTime) + rowDelayMs + IDLE_DELAY_MS;
     }
 
     void advanceJobWatermark(long watermark) {

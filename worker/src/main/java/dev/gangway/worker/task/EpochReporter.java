@@ -32,6 +32,7 @@ final class EpochReporter {
 
     NodeMessage.EpochPrepared prepareEpoch(CoordinatorMessage.PrepareEpoch request) {
         applyCommit(request);
+        source.setJobIdle(request.idle());
         preparedWatermark = Math.max(preparedWatermark, request.watermark());
         long durableWatermark = findDurableWatermark();
         RecordCounts counts = source.getOperator().getCounts().sumCountsBelow(preparedWatermark);
@@ -42,7 +43,7 @@ final class EpochReporter {
                 request.epoch(),
                 preparedWatermark,
                 durableWatermark,
-                !stages.isRestoring() && source.awaitsInput(durableWatermark),
+                !stages.isRestoring() && source.awaitsInput(durableWatermark), source.isIdle(),
                 source.takeCheckpoints(preparedWatermark, request.epoch()),
                 stages.listEmitPositions(preparedWatermark),
                 counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),

@@ -226,6 +226,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     }
 
     @Override
+    public void reportInputArrived() {
+        reports.accept(new NodeMessage.InputArrived(deployment.attempt()));
+    }
+
+    @Override
     public void failPermanently(String reason) {
         failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true));
     }

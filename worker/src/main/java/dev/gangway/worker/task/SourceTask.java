@@ -26,6 +26,7 @@ import java.util.function.LongFunction;
  *
  * <p>It keeps one request at each shard. Without a backlog, the log answers it when the shard's watermark is expected
  * to reach the next barrier. So input arrives as it commits, and a barrier waits for no request and no coordinator.
+ * In an idle job, the log also answers at the first record, and the coordinator then ends all members' long requests.
  */
 final class SourceTask {
     static final int ROUND = 0;
@@ -105,6 +106,26 @@ final class SourceTask {
         sendBarrier();
     }
 
+    /** Whether no row of the input that this source has read needs frequent barriers. */
+    boolean isIdle() {
+        long maxEffectiveTime = Long.MIN_VALUE;
+        for (InputPartition partition : partitions) {
+            maxEffectiveTime = Math.max(maxEffectiveTime, partition.getReader().getMaxEffectiveTime());
+        }
+        return barriers.isIdle(maxEffectiveTime);
+    }
+
+    void setJobIdle(boolean idle) {
+        if (idle != barriers.isJobIdle()) {
+            if (idle) {
+                barriers.setJobIdle(true);
+            } else {
+                endIdlePeriod();
+            }
+            resumeInput();
+        }
+    }
+
     /** The checkpoints that an epoch at {@code watermark} commits. */
     List<SourceCheckpoint> takeCheckpoints(long watermark, long epoch) {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
@@ -136,14 +157,16 @@ final class SourceTask {
 
     /** Whether the source cannot pass {@code watermark}, although the log serves the partitions that have not. */
     boolean awaitsInput(long watermark) {
-        long nowNs = context.getServices().loop().getNanoTime();
+        long minProgressNs = context.getServices().loop().getNanoTime()
+                - RECENT_RESPONSE_NS
+                - TimeUnit.MILLISECONDS.toNanos(barriers.getIntervalMs());
         return getSentWatermark() <= watermark
                 && (barriers.isAtEnd()
                         || (!backpressured
                                 && startCommitted
                                 && fetchers.stream()
                                         .noneMatch(fetcher ->
-                                                fetcher.fetching && nowNs - fetcher.progressNs > RECENT_RESPONSE_NS)));
+                                                fetcher.fetching && fetcher.progressNs < minProgressNs)));
     }
 
     /** See {@link dev.gangway.protocol.control.NodeMessage.EpochPrepared#inputDeletedThroughMs}. */
@@ -187,7 +210,18 @@ final class SourceTask {
                 .orElseGet(() -> operator.startReader(partition, startOffset, endOffset));
     }
 
+    /** Cancels the requests in flight, which wait for an idle barrier. */
+    private void endIdlePeriod() {
+        barriers.setJobIdle(false);
+        log.cancelRequests(this);
+        fetchers.forEach(fetcher -> fetcher.fetching &= fetcher.decoding);
+    }
+
     private void sendBarrier() {
+        if (barriers.isJobIdle() && !closed && !isIdle()) {
+            endIdlePeriod();
+            context.reportInputArrived();
+        }
         long previousWatermark = getSentWatermark();
         if (unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
             router.flushRecords();
@@ -219,6 +253,8 @@ final class SourceTask {
         final int shardId;
         final Map<Integer, InputPartition> partitionsByIndex = new TreeMap<>();
         boolean fetching;
+        /** Whether the response has arrived, while {@link #fetching}. */
+        boolean decoding;
         /** From when the pacer has found nothing to read until the next response or job watermark. */
         boolean paused;
 
@@ -277,13 +313,14 @@ final class SourceTask {
             paused = plan.positions().isEmpty();
             if (!paused) {
                 long minClockMs = plan.hasBacklog() ? Watermarks.MIN : chooseMinClockMs(plan);
+                boolean untilFirstRecord = barriers.isJobIdle();
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
                                 requestId,
                                 shardId,
                                 deployment.inputTopicId(),
                                 deployment.topologyVersion(),
-                                minClockMs,
+                                minClockMs, untilFirstRecord,
                                 plan.positions()),
                         (response, payload) ->
                                 readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
@@ -293,7 +330,7 @@ final class SourceTask {
         /** Assumes that the watermark keeps its distance to the log's clock. */
         private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
             long watermark = findWatermark(partitionsByIndex.values());
-            minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, deployment.barrierIntervalMs());
+            minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, barriers.getIntervalMs());
             requestWatermark = watermark;
             long clockMs = Watermarks.MAX;
             for (LogRequest.InputPosition position : plan.positions()) {
@@ -310,6 +347,7 @@ final class SourceTask {
 
         /** A response of one slice, as in a steady state, does not wait for the scheduler. */
         private void readInput(FetchedInput input) {
+            decoding = true;
             if (decodeSlice(input)) {
                 pendingInputs.add(new PendingInput(this, input));
                 context.scheduleDecoding();
@@ -334,6 +372,7 @@ final class SourceTask {
 
         private void submitRequest(LongFunction<LogRequest> factory, LogClient.Callback callback) {
             fetching = true;
+            decoding = false;
             progressNs = context.getServices().loop().getNanoTime();
             log.submitRequest(SourceTask.this, shardId, factory, Unpooled.EMPTY_BUFFER, (response, payload) -> {
                 if (response instanceof LogResponse.Failure failure) {

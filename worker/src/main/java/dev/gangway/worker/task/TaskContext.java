@@ -33,6 +33,9 @@ interface TaskContext {
     /** Tells the coordinator that the retained ids are restored. */
     void reportRestored();
 
+    /** Asks the coordinator to end the job's idle period. */
+    void reportInputArrived();
+
     /** Ends the attempt because a restart could not succeed either. */
     void failPermanently(String reason);
 

@@ -106,7 +106,7 @@ final class WarmUpRun {
     /** Each request commits the previous one. */
     private void prepareNextEpoch() {
         CoordinatorMessage.PrepareEpoch request =
-                new CoordinatorMessage.PrepareEpoch(attempt, epoch + 1, durableWatermark, epoch, watermark);
+                new CoordinatorMessage.PrepareEpoch(attempt, epoch + 1, durableWatermark, epoch, watermark, false);
         epoch++;
         watermark = durableWatermark;
         durableWatermark = Watermarks.MAX;
