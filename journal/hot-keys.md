@@ -5,7 +5,7 @@
 There are two layers. Deduplication sums a key's events per slide before the second shuffle. And a window key group only has to append its input for the epoch to
 commit; its rows may follow in later epochs.
 
-`benchmarks/compare benchmarks/suites/hot-key-layers --repeats 1`: one card has half of 300,000 events/s, on 4 workers and 8 key groups. The host was
+`benchmarks/compare benchmarks/suites/hot-key-layers --repeats 1`, whose switches were removed after release 0.2.0: one card has half of 300,000 events/s, on 4 workers and 8 key groups. The host was
 overloaded by other work (load average 60 to 100), which caused 5 to 22% late records and explains the P99 of the first row. Latency is in ms.
 
 | variant | verdict | P99, all partitions | P99, other partitions | worker cores | worker RSS |

@@ -8,7 +8,7 @@ pauses, and so into tail latency.
 
 ## Options
 
-`SourceBenchmark` (test sources of `operators`) decodes the example job's events: about 31 bytes in Avro, and 140 in JSON.
+`SourceBenchmark` (test sources of `operators` in release 0.2.0; `DecodingBenchmark` has replaced it) decodes the example job's events: about 31 bytes in Avro, and 140 in JSON.
 Each figure is thread CPU time, the median of 31 passes, for each of three JVMs run alternately on JDK 17. The 32-core AMD
 EPYC host had a load average of 30 to 60 from other work, which shows in the spread: trust the ratios more than the values.
 

@@ -2,7 +2,7 @@
 
 **Problem.** An epoch sends a barrier on every link in each of two rounds, whatever the rate. A mesh of 150 members has 22,350 links.
 
-`benchmarks/compare benchmarks/suites/routing --repeats 1`: 50,000 events/s, a fixed 25 ms epoch, C1 only, the log in memory, on a 32-core host
+`benchmarks/compare benchmarks/suites/routing --repeats 1`, whose switch was removed after release 0.2.0: 50,000 events/s, a fixed 25 ms epoch, C1 only, the log in memory, on a 32-core host
 with about 4 cores of other work. One run each, so only the large differences count. Latency is in ms.
 
 | workers | routing | frames a member sends per epoch | worker cores | P50 | P99 |

@@ -14,7 +14,7 @@ import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

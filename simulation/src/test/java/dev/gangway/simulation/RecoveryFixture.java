@@ -22,7 +22,7 @@ import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -15,7 +15,7 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Scenario;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

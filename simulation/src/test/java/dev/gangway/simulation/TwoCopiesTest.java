@@ -23,7 +23,7 @@ import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
 import dev.gangway.verifier.recount.LogRecord;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -40,7 +40,7 @@ final class DataLoop {
                 new MemberScheduler(environment.loop()),
                 new ShuffleTransport(environment, config.loopAddresses().get(loopIndex)),
                 new LogClient(environment),
-                config.experiments(),
+                config.policy(),
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
     }

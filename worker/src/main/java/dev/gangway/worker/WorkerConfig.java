@@ -1,7 +1,7 @@
 package dev.gangway.worker;
 
 import dev.gangway.runtime.Address;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.worker.task.TaskPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public record WorkerConfig(
         List<Address> coordinators,
         long memoryLimitBytes,
         boolean standbyCopies,
-        Experiments experiments) {
+        TaskPolicy policy) {
     public WorkerConfig(
             String nodeId,
             String host,
@@ -41,6 +41,6 @@ public record WorkerConfig(
                 coordinators,
                 memoryLimitBytes,
                 Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
-                Experiments.parseProperties(System.getProperties()));
+                TaskPolicy.DEFAULT);
     }
 }

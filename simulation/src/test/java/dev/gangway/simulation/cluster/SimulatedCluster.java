@@ -18,7 +18,7 @@ import dev.gangway.simulation.scenario.Choices;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

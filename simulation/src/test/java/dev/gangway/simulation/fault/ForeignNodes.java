@@ -7,7 +7,7 @@ import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.simulation.scenario.Experiments;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

@@ -5,7 +5,6 @@ import static dev.gangway.simulation.scenario.Choices.choosePercent;
 
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.worker.task.Experiments;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

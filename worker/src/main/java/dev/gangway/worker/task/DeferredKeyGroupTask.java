@@ -1,5 +1,6 @@
 package dev.gangway.worker.task;
 
+import java.util.function.IntUnaryOperator;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.Stage;
@@ -34,7 +35,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final KeyGroupProcessor processor;
     private final KeyGroupReplica replica;
     private final DeferredState state;
-    private final WorkThrottle throttle;
+    private final IntUnaryOperator workLimiter;
     private final PartitionWriter changelogWriter;
     private final PartitionWriter rows;
     private final long maxBufferedBytes;
@@ -64,7 +65,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         this.processor = processor;
         this.replica = replica;
         this.state = state;
-        throttle = new WorkThrottle(context.getServices());
+        LoopServices services = context.getServices();
+ workLimiter = services.policy().createWorkLimiter(services.loop(), replica.getId().stageId(), replica.getId().keyGroup());
         maxBufferedBytes = new MemberBudget(
                         context.getServices().memoryLimitBytes(),
                         context.getDeployment().members().size())
@@ -128,7 +130,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     }
 
     private boolean emitRows(int maxWork) {
-        int work = hasWork() ? throttle.acquireWork(replica.getId(), maxWork) : 0;
+        int work = hasWork() ? workLimiter.applyAsInt(maxWork) : 0;
         if (work == 0) {
             return false;
         }

@@ -84,7 +84,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 deployment.attempt(),
                 memberIndex,
                 addresses,
-                services.experiments().chooseCells(addresses),
+                services.policy().chooseCells(addresses),
                 plan.getRounds().size(),
                 deployment.base().watermark(),
                 budget.computeShuffleBytes());
@@ -94,7 +94,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 services.log(),
                 deployment.fence(),
                 budget.computeAppendBytes(),
-                services.experiments().maxRangeBytes(),
+                services.policy().getMaxRangeBytes(),
                 this::handleAppended,
                 this::failPermanently);
         changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);

@@ -11,7 +11,7 @@ public record LoopServices(
         MemberScheduler scheduler,
         ShuffleTransport transport,
         LogClient log,
-        Experiments experiments,
+        TaskPolicy policy,
         MemoryAccount memory) {
     public long memoryLimitBytes() {
         return memory.getLimitBytes();

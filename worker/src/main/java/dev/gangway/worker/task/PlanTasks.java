@@ -64,7 +64,7 @@ final class PlanTasks {
         OperatorContext operatorContext = new OperatorContext(
                 createRouter(stages),
                 counts,
-                context.getServices().experiments().combineCounts());
+                context.getServices().policy().shouldCombineCounts());
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
         int earlierReplicaCount = directReplicas.size();

@@ -9,7 +9,7 @@ import dev.gangway.runtime.Network;
 import dev.gangway.runtime.inmemory.InMemoryNetwork;
 import dev.gangway.shuffle.ShuffleTransport;
 import dev.gangway.worker.log.LogClient;
-import dev.gangway.worker.task.Experiments;
+import dev.gangway.worker.task.TaskPolicy;
 import dev.gangway.worker.task.LoopServices;
 import dev.gangway.worker.task.MemberScheduler;
 import io.netty.buffer.ByteBufAllocator;
@@ -127,7 +127,7 @@ public final class SampleWarmUp {
                             new MemberScheduler(loop),
                             transport,
                             log,
-                            Experiments.NONE,
+                            TaskPolicy.DEFAULT,
                             MemoryAccount.createRoot(memberBytes));
                 })
                 .toList();

@@ -83,7 +83,7 @@ final class PipelinedShuffleTest {
                 new MemberScheduler(environment.loop()),
                 transport,
                 log,
-                Experiments.NONE,
+                TaskPolicy.DEFAULT,
                 MemoryAccount.createRoot(1 << 28));
         return new GroupMember(
                 services,

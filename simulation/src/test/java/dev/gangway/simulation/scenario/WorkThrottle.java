@@ -1,0 +1,30 @@
+package dev.gangway.simulation.scenario;
+
+import dev.gangway.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** Limits the rate of one key group's work. */
+final class WorkThrottle {
+    private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final long workPerSecond;
+    private long lastGrantNs;
+
+    WorkThrottle(EventLoop loop, long workPerSecond) {
+        this.loop = loop;
+        this.workPerSecond = workPerSecond;
+        lastGrantNs = loop.getNanoTime();
+    }
+
+    /** Returns how much of {@code maxWork} the key group may do now. */
+    int acquireWork(int maxWork) {
+        long elapsedNs = loop.getNanoTime() - lastGrantNs;
+        int work = (int) Math.min(maxWork, elapsedNs * 1e-9 * workPerSecond);
+        if (elapsedNs < MIN_INTERVAL_NS || work == 0) {
+            return 0;
+        }
+        lastGrantNs += elapsedNs;
+        return work;
+    }
+}

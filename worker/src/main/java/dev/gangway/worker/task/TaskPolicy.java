@@ -1,0 +1,33 @@
+package dev.gangway.worker.task;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.EventLoop;
+import dev.gangway.shuffle.Cells;
+import dev.gangway.worker.log.PartitionWriter;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Choices that change no row, and are equal on all workers. Nodes always use {@link #DEFAULT}. The simulation overrides
+ * them, so that its small groups reach the code for large and overloaded ones.
+ */
+public interface TaskPolicy {
+    TaskPolicy DEFAULT = new TaskPolicy() {};
+
+    default Cells chooseCells(List<Address> addresses) {
+        return Cells.chooseCells(addresses);
+    }
+
+    default boolean shouldCombineCounts() {
+        return true;
+    }
+
+    default int getMaxRangeBytes() {
+        return PartitionWriter.MAX_RANGE_BYTES;
+    }
+
+    /** The returned function maps the work that a deferred key group requests to the work that it may do now. */
+    default IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup) {
+        return IntUnaryOperator.identity();
+    }
+}
