@@ -50,7 +50,13 @@ class IdleJobTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, ON_EVENT, 0", "1, ON_EVENT, 3333", "1300, ON_EVENT, 0", "130, EVERY_WINDOW, 0", "500, EVERY_WINDOW, 0"})
+    @CsvSource({
+        "1, ON_EVENT, 0",
+        "1, ON_EVENT, 3333",
+        "1300, ON_EVENT, 0",
+        "130, EVERY_WINDOW, 0",
+        "500, EVERY_WINDOW, 0"
+    })
     void rowsAfterAnIdlePeriodWaitForNoIdleBarrier(long slideMs, JobSpec.Emit emit, long futureMs) {
         startJob(slideMs, emit);
         for (int round = 0; round < 8; round++) {
@@ -86,7 +92,13 @@ class IdleJobTest {
                         JobSpec.Source.EARLIEST),
                 new JobSpec.Deduplicate("event_id", 2_000, "unique"),
                 List.of(new JobSpec.Window(
-                        1, "card_id", List.of(20 * slideMs), List.of("count_" + 20 * slideMs + "ms"), slideMs, emit, COUNTS_TOPIC)),
+                        1,
+                        "card_id",
+                        List.of(20 * slideMs),
+                        List.of("count_" + 20 * slideMs + "ms"),
+                        slideMs,
+                        emit,
+                        COUNTS_TOPIC)),
                 "exceptions"));
         fixture.runForSeconds(20);
     }

@@ -72,7 +72,8 @@ final class EpochCommitter {
                 collector.getEpoch(),
                 collector.getWatermark(),
                 committed.epoch(),
-                committed.watermark(), idle);
+                committed.watermark(),
+                idle);
     }
 
     /** When the members last advanced their durable watermark, or had no input to do so. */
@@ -104,7 +105,8 @@ final class EpochCommitter {
         long intervalMs = urgent ? URGENT_INTERVAL_MS : idle && staysIdle ? IDLE_INTERVAL_MS : INTERVAL_MS;
         long nextEpoch = collector.getEpoch() + 1;
         clock.scheduleMs(
-                inputArrived ? 0 : Math.max(0, requestMs + intervalMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));
+                inputArrived ? 0 : Math.max(0, requestMs + intervalMs - nowMs),
+                () -> requestEpoch(nextEpoch, staysIdle));
     }
 
     /** The next request ends the idle period on all members, so it is sent as soon as the current one is answered. */

@@ -2,16 +2,16 @@ package dev.gangway.coordinator.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.gangway.coordinator.membership.SlowNodeDetector;
-import java.util.HashSet;
-import java.util.Set;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.SlowNodeDetector;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.NodeMessage;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,7 +142,8 @@ public final class Execution {
         workerIds.stream()
                 .filter(driver.getWorkerIds()::contains)
                 .findFirst()
-                .ifPresent(id -> failAttempt(new AttemptFailure(id, "worker " + id + " " + SlowNodeDetector.CAUSE, false)));
+                .ifPresent(id ->
+                        failAttempt(new AttemptFailure(id, "worker " + id + " " + SlowNodeDetector.CAUSE, false)));
     }
 
     void handleProgress(WorkerSession session, NodeMessage.MemberProgress progress) {
@@ -207,7 +208,8 @@ public final class Execution {
             String workerId = requireNonNull(suspects.findMostVotedNode());
             WorkerSession suspect = membership.findLiveWorker(workerId);
             if (suspect != null && linkEndIds.contains(workerId)) {
-                // Excluding the workers of a host with a bad network one restart at a time would outlast each exclusion.
+                // Excluding the workers of a host with a bad network one restart at a time would outlast each
+                // exclusion.
                 membership.excludeWorkers(suspect.getHost(), Exclusions.Fault.ERROR, cause);
             } else {
                 membership.getExclusions().recordFault(workerId, Exclusions.Fault.ERROR, cause);

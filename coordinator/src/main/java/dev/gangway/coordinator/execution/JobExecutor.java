@@ -42,7 +42,8 @@ public final class JobExecutor {
         this.failureListener = failureListener;
 
         clock.schedulePeriodicTask(
-                StallDetector.CHECK_INTERVAL_MS, () -> executionsByJobId.values().forEach(Execution::checkProgress));
+                StallDetector.CHECK_INTERVAL_MS,
+                () -> executionsByJobId.values().forEach(Execution::checkProgress));
     }
 
     /** The execution of the job's current attempt; null if it has no tasks, or is not yet committed. */

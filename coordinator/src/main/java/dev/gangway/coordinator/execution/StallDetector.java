@@ -99,13 +99,16 @@ final class StallDetector {
         boolean firstLink = membership.getExclusions().countExcluded(membership.getWorkers()) == 0;
         long linkTimeoutMs = scaleTimeoutMs(LINK_TIMEOUT_MS * (driver.hasCommitted() ? 1 : 2), 2, 0);
         // Members report at different instants, so only a wait that lasts is evidence.
-        if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS && stallMs >= (firstLink ? linkTimeoutMs : timeoutMs)) {
+        if (host != null
+                && nowMs - linksHealthyMs > MAX_DELAY_MS
+                && stallMs >= (firstLink ? linkTimeoutMs : timeoutMs)) {
             String cause = "cannot exchange frames with another host";
             membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause);
             return new AttemptFailure(null, "host " + host + " " + cause, false);
         } else if (stallMs < timeoutMs) {
             return null;
-        } else if (blocked.stream().anyMatch(member -> !listAwaitedLogNodes(member).isEmpty())) {
+        } else if (blocked.stream()
+                .anyMatch(member -> !listAwaitedLogNodes(member).isEmpty())) {
             return handleLogWait(blocked, stallMs);
         } else if (!driver.hasCommitted() && stallMs < START_TIMEOUT_MS) {
             return null;
@@ -176,7 +179,9 @@ final class StallDetector {
                 WorkerSession awaited = membership.findLiveWorker(awaitedId);
                 if (!byHost) {
                     votes.addVotes(awaitedId, 1.0 / member.waitingFor().size());
-                } else if (waiting != null && awaited != null && !waiting.getHost().equals(awaited.getHost())) {
+                } else if (waiting != null
+                        && awaited != null
+                        && !waiting.getHost().equals(awaited.getHost())) {
                     votes.addVotes(waiting.getHost(), 1);
                     votes.addVotes(awaited.getHost(), 1);
                 }

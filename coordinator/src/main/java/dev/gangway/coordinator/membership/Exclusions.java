@@ -104,8 +104,8 @@ public final class Exclusions {
         long nowMs = clock.getTimeMs();
         exclusions.values().removeIf(exclusion -> nowMs - exclusion.endMs() > SCORE_RESET_MS);
         long minEndMs = nowMs + 4 * CHECK_INTERVAL_MS;
-        exclusions.replaceAll((nodeId, exclusion) ->
-                isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)
+        exclusions.replaceAll(
+                (nodeId, exclusion) -> isExcluded(nodeId) && exclusion.endMs() < minEndMs && isLagging.test(nodeId)
                         ? new Exclusion(exclusion.score(), minEndMs, exclusion.cause())
                         : exclusion);
         replicateExclusions();

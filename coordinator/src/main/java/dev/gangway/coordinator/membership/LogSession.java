@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.membership;
 
-import java.util.Collection;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.control.CoordinatorSession;
 import dev.gangway.protocol.control.NodeMessage;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

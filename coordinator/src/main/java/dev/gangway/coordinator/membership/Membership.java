@@ -74,7 +74,8 @@ public final class Membership {
         this.listener = listener;
         detector = new FailureDetector(clock);
         exclusions = new Exclusions(clock, store, this::isLagging);
-        slowNodes = new SlowNodeDetector(clock, workers.values(), logNodes.values(), exclusions, listener::onSlowWorkers);
+        slowNodes =
+                new SlowNodeDetector(clock, workers.values(), logNodes.values(), exclusions, listener::onSlowWorkers);
         hostVerifier = new HostVerifier(clock, detector, lost -> {
             declareLost(lost, "did not answer after another worker of its host was lost");
             listener.onHostVerified();

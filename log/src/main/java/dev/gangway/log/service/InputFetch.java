@@ -27,7 +27,8 @@ final class InputFetch implements WaitingRequests.Request {
         Leader leader = shard.getServingLeader();
         if (leader == null) {
             rejectRequest();
-        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs() || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
+        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs()
+                || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             cancelTimer();
             InputRequests.fetchInput(leader, request, responder);
         } else {

@@ -107,7 +107,8 @@ final class SampleRequests {
                 .mapToObj(partition -> new LogRequest.InputPosition(partition, offset, 0, MAX_FETCH_BYTES))
                 .toList();
         return LogRequest.CODEC.encodeMessage(
-                allocator, new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, 0, false, positions));
+                allocator,
+                new LogRequest.FetchInput(round, INPUT_TOPIC.id(), INPUT_TOPIC.id(), 1, 0, false, positions));
     }
 
     /** Reads the member's first partition as a standby reads a changelog. */

@@ -41,7 +41,8 @@ final class ControlFormats {
                     .writeLong(request.epoch())
                     .writeLong(request.watermark())
                     .writeLong(request.committedEpoch())
-                    .writeLong(request.committedWatermark()).writeBoolean(request.idle()),
+                    .writeLong(request.committedWatermark())
+                    .writeBoolean(request.idle()),
             in -> new CoordinatorMessage.PrepareEpoch(
                     in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
 
@@ -53,7 +54,8 @@ final class ControlFormats {
                         .writeLong(report.epoch())
                         .writeLong(report.watermark())
                         .writeLong(report.durableWatermark())
-                        .writeBoolean(report.awaitsInput()).writeBoolean(report.idle());
+                        .writeBoolean(report.awaitsInput())
+                        .writeBoolean(report.idle());
                 CHECKPOINT.writeList(out, report.checkpoints());
                 EMIT_POSITION.writeList(out, report.emitPositions());
                 RecordCounts counts = report.counts();
@@ -75,7 +77,8 @@ final class ControlFormats {
                     in.readLong(),
                     in.readLong(),
                     in.readLong(),
-                    in.readBoolean(),in.readBoolean(),
+                    in.readBoolean(),
+                    in.readBoolean(),
                     CHECKPOINT.readList(in),
                     EMIT_POSITION.readList(in),
                     new RecordCounts(

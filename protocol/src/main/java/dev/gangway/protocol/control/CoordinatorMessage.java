@@ -88,7 +88,8 @@ public sealed interface CoordinatorMessage {
      * @param watermark every member has reported that it is durable
      * @param idle whether every member has reported that it is idle, so that barriers may be rare
      */
-    record PrepareEpoch(long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle)
+    record PrepareEpoch(
+            long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle)
             implements CoordinatorMessage {}
 
     /**

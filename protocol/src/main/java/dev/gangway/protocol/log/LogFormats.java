@@ -79,7 +79,8 @@ final class LogFormats {
                         .writeInt(fetch.shardId())
                         .writeInt(fetch.topicId())
                         .writeLong(fetch.topologyVersion())
-                        .writeLong(fetch.minClockMs()).writeBoolean(fetch.untilFirstRecord());
+                        .writeLong(fetch.minClockMs())
+                        .writeBoolean(fetch.untilFirstRecord());
                 INPUT_POSITION.writeList(out, fetch.positions());
             },
             in -> new FetchInput(
@@ -88,7 +89,8 @@ final class LogFormats {
                     in.readInt(),
                     in.readLong(),
                     in.readLong(),
-in.readBoolean(), INPUT_POSITION.readList(in)));
+                    in.readBoolean(),
+                    INPUT_POSITION.readList(in)));
 
     static final BinaryFormat<FetchChangelog> FETCH_CHANGELOG = new BinaryFormat<>(
             FetchChangelog.class,

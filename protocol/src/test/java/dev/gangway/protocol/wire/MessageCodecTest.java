@@ -46,7 +46,8 @@ final class MessageCodecTest {
                                         12)))),
                 arguments(
                         LogRequest.CODEC,
-                        new LogRequest.FetchInput(1, 2, 3, 4, 9, true, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
+                        new LogRequest.FetchInput(
+                                1, 2, 3, 4, 9, true, List.of(new LogRequest.InputPosition(5, 6, 7, 8)))),
                 arguments(LogRequest.CODEC, new LogRequest.FetchChangelog(1, 2, 3, 4, 5, Long.MIN_VALUE, 8)),
                 arguments(
                         LogResponse.CODEC,
@@ -64,7 +65,9 @@ final class MessageCodecTest {
                                 2,
                                 3,
                                 4,
-                                13, true, false,
+                                13,
+                                true,
+                                false,
                                 List.of(new SourceCheckpoint(5, 6, new byte[] {7})),
                                 List.of(new EmitPosition(8, 9, 10)),
                                 new RecordCounts(14, 15, 16, 17, 18, 19),

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxCellSize 0 lets the engine choose, and 1 is a mesh
  */
-public record Experiments(boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup, int maxRangeBytes)
+public record Experiments(
+        boolean combineCounts, int maxCellSize, @Nullable SlowKeyGroup slowKeyGroup, int maxRangeBytes)
         implements TaskPolicy {
     public static final Experiments NONE = new Experiments(true, 0, null, DEFAULT.getMaxRangeBytes());
 

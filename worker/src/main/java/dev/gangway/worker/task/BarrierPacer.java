@@ -1,8 +1,8 @@
 package dev.gangway.worker.task;
 
-import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.operators.source.InputHistogram;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayDeque;
 
@@ -48,7 +48,8 @@ final class BarrierPacer {
         idleIntervalMs = Math.max(IDLE_INTERVAL_MS, activeIntervalMs);
         rowDelayMs = deployment.spec().windows().stream()
                 .filter(window -> window.slideMs() % idleIntervalMs != 0)
-                .mapToLong(window -> window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs())
+                .mapToLong(window ->
+                        window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs())
                 .reduce(0, Math::max);
         baseWatermark = deployment.base().watermark();
         endWatermark = deployment.bounds().endWatermark();

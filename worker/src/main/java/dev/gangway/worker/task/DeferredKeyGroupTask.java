@@ -1,6 +1,5 @@
 package dev.gangway.worker.task;
 
-import java.util.function.IntUnaryOperator;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.stage.KeyGroupProcessor;
 import dev.gangway.operators.stage.Stage;
@@ -15,6 +14,7 @@ import dev.gangway.worker.state.KeyGroupReplica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A key group with a {@link DeferredState}, which receives its input by way of the changelog.
@@ -66,7 +66,11 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         this.replica = replica;
         this.state = state;
         LoopServices services = context.getServices();
- workLimiter = services.policy().createWorkLimiter(services.loop(), replica.getId().stageId(), replica.getId().keyGroup());
+        workLimiter = services.policy()
+                .createWorkLimiter(
+                        services.loop(),
+                        replica.getId().stageId(),
+                        replica.getId().keyGroup());
         maxBufferedBytes = new MemberBudget(
                         context.getServices().memoryLimitBytes(),
                         context.getDeployment().members().size())

@@ -62,9 +62,7 @@ final class PlanTasks {
 
     private Round createRound(List<Stage> stages, Map<KeyGroupId, KeyGroupReplica> replicas) {
         OperatorContext operatorContext = new OperatorContext(
-                createRouter(stages),
-                counts,
-                context.getServices().policy().shouldCombineCounts());
+                createRouter(stages), counts, context.getServices().policy().shouldCombineCounts());
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
         int earlierReplicaCount = directReplicas.size();

@@ -165,8 +165,7 @@ final class SourceTask {
                         || (!backpressured
                                 && startCommitted
                                 && fetchers.stream()
-                                        .noneMatch(fetcher ->
-                                                fetcher.fetching && fetcher.progressNs < minProgressNs)));
+                                        .noneMatch(fetcher -> fetcher.fetching && fetcher.progressNs < minProgressNs)));
     }
 
     /** See {@link dev.gangway.protocol.control.NodeMessage.EpochPrepared#inputDeletedThroughMs}. */
@@ -320,7 +319,8 @@ final class SourceTask {
                                 shardId,
                                 deployment.inputTopicId(),
                                 deployment.topologyVersion(),
-                                minClockMs, untilFirstRecord,
+                                minClockMs,
+                                untilFirstRecord,
                                 plan.positions()),
                         (response, payload) ->
                                 readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
