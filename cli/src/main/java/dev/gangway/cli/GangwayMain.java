@@ -2,12 +2,12 @@ package dev.gangway.cli;
 
 import dev.gangway.cli.chaos.ChaosCommand;
 import dev.gangway.cli.cluster.ClusterCommand;
+import dev.gangway.cli.cluster.NodeCommand;
 import dev.gangway.cli.command.ErrorReporter;
 import dev.gangway.cli.command.Help;
 import dev.gangway.cli.command.NativeLibraries;
 import dev.gangway.cli.demo.DemoCommand;
 import dev.gangway.cli.job.JobCommand;
-import dev.gangway.cli.node.NodeCommand;
 import dev.gangway.cli.tls.TlsCommand;
 import dev.gangway.cli.topic.TopicCommand;
 import dev.gangway.protocol.job.ByteSize;

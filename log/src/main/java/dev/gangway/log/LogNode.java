@@ -1,5 +1,6 @@
 package dev.gangway.log;
 
+import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.LogService;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Disk;

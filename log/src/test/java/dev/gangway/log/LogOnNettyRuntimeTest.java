@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.ReadResult;

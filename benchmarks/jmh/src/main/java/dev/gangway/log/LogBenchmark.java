@@ -6,6 +6,7 @@ import static dev.gangway.log.fixture.FakeCoordinator.OUTPUT_TOPIC;
 
 import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.log.LogRequest;

@@ -26,7 +26,7 @@ public final class NodeMain {
     }
 
     /** Returns only by throwing. A signal ends the process at once, which is as safe as any other crash. */
-    static void runNode(Path configFile, boolean insecure) throws IOException, InterruptedException {
+    public static void runNode(Path configFile, boolean insecure) throws IOException, InterruptedException {
         NodeConfig config = NodeConfigFile.readConfig(configFile);
         if (config.tls() == null && !insecure && !config.insecure()) {
             requireLoopback(config);

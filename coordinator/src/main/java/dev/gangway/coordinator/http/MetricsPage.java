@@ -5,7 +5,7 @@ import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
-import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.log.WatermarkHold;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Locale;

@@ -8,7 +8,7 @@ import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.NodeMetadata;

@@ -1,6 +1,5 @@
 package dev.gangway.log.service;
 
-import dev.gangway.log.LogNodeConfig;
 import dev.gangway.log.partition.PartitionTable;
 import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.LocalNode;

@@ -1,9 +1,9 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.log.WatermarkHold;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

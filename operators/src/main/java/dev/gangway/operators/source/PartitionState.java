@@ -38,7 +38,7 @@ final class PartitionState {
         this.nextOffset = nextOffset;
         this.endOffset = endOffset;
         this.committedWatermark = committedWatermark;
-        watermark = PartitionWatermark.createForSource(source);
+        watermark = WatermarkFactory.createForSource(source);
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {

@@ -5,7 +5,7 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
 
 /** The log's clock, for a job without {@code source.event_time}. No later batch has a smaller append time. */
-final class AppendTimeWatermark implements PartitionWatermark {
+public final class AppendTimeWatermark implements PartitionWatermark {
     private long watermark = Watermarks.MIN;
 
     @Override

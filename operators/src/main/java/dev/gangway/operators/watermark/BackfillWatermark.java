@@ -14,7 +14,7 @@ import dev.gangway.protocol.job.Watermarks;
  * <p>A job that state version 3 or an earlier one began keeps that version's rule: the largest earlier event time minus
  * {@code max_out_of_orderness}.
  */
-final class BackfillWatermark implements PartitionWatermark {
+public final class BackfillWatermark implements PartitionWatermark {
     /** Above the distance between two barriers. */
     private static final long BATCH_ADVANCE_MS = 1000;
 
@@ -24,7 +24,7 @@ final class BackfillWatermark implements PartitionWatermark {
     private long watermark = Watermarks.MIN;
     private boolean followsEventTime;
 
-    BackfillWatermark(long maxOutOfOrdernessMs) {
+    public BackfillWatermark(long maxOutOfOrdernessMs) {
         this.maxOutOfOrdernessMs = maxOutOfOrdernessMs;
     }
 

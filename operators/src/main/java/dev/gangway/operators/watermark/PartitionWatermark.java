@@ -2,10 +2,8 @@ package dev.gangway.operators.watermark;
 
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
-import dev.gangway.operators.watermark.legacy.UpgradingWatermark;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.WatermarkHold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +18,6 @@ public interface PartitionWatermark {
      * The version that {@link #writeState} writes. A change of the rules needs a new one, like a change of the layout.
      */
     int STATE_VERSION = 4;
-
-    static PartitionWatermark createForSource(JobSpec.Source source) {
-        return switch (source.mode()) {
-            case LIVE -> source.eventTimeField() == null ? new AppendTimeWatermark() : new UpgradingWatermark(source);
-            case BACKFILL -> new BackfillWatermark(source.maxOutOfOrdernessMs());
-        };
-    }
 
     long getWatermark();
 

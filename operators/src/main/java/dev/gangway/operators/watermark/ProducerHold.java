@@ -7,9 +7,9 @@ import static dev.gangway.protocol.log.ProducerGaps.REGULAR_GAP_MS;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.log.WatermarkHold;
 
 /**
  * One producer in one partition. It holds the watermark at its newest record while it is steady and at most {@code

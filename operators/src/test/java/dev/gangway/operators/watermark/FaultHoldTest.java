@@ -9,10 +9,10 @@ import static dev.gangway.protocol.log.Fault.SILENT_NODE;
 import static dev.gangway.protocol.log.Fault.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

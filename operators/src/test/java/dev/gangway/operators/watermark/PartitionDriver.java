@@ -4,17 +4,18 @@ import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
-import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.operators.source.WatermarkFactory;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.Set;
 
 /** Feeds one partition's watermark as its reader does, and counts the late records. */
 abstract class PartitionDriver {
     final PartitionWatermark watermark =
-            PartitionWatermark.createForSource(SourceJobs.createJsonJob().source());
+            WatermarkFactory.createForSource(SourceJobs.createJsonJob().source());
     long nowMs = 1_000_000;
     long producerId = 7;
     int flags = RecordBatches.ALL_PARTITIONS_FLAG;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.watermark.TrafficModel.Fault;
 import dev.gangway.operators.watermark.TrafficModel.Partitioner;
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProducerGaps;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

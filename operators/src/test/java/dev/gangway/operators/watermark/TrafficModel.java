@@ -4,6 +4,7 @@ import static dev.gangway.protocol.log.Fault.LEADER_CHANGE;
 
 import dev.gangway.log.fault.ProducerMonitor;
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.source.WatermarkFactory;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.FaultReport;
@@ -87,7 +88,7 @@ record TrafficModel(
                 .boxed()
                 .toList();
         final TopicInfo topic = new TopicInfo(1, "input", TopicKind.INPUT, partitionCount, shardIds, 0, 0);
-        final List<PartitionWatermark> watermarks = Stream.generate(() -> PartitionWatermark.createForSource(
+        final List<PartitionWatermark> watermarks = Stream.generate(() -> WatermarkFactory.createForSource(
                         SourceJobs.createJsonJob().source()))
                 .limit(partitionCount)
                 .toList();

@@ -1,6 +1,6 @@
 package dev.gangway.protocol.admin;
 
-import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

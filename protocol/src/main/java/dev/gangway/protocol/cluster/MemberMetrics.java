@@ -1,6 +1,6 @@
 package dev.gangway.protocol.cluster;
 
-import dev.gangway.protocol.job.WatermarkHold;
+import dev.gangway.protocol.log.WatermarkHold;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.gangway.simulation.cluster;
 import dev.gangway.coordinator.Coordinator;
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.log.LogNode;
-import dev.gangway.log.LogNodeConfig;
+import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.cluster.LogTopology;

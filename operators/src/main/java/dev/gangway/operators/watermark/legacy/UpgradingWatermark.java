@@ -6,9 +6,9 @@ import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.operators.watermark.LiveWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.WatermarkHold;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.log.WatermarkHold;
 import org.jspecify.annotations.Nullable;
 
 /**

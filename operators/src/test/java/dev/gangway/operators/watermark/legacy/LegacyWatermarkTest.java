@@ -4,6 +4,7 @@ import static dev.gangway.operators.source.SourceJobs.DISORDER_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.source.WatermarkFactory;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.log.LogEvent;
@@ -23,7 +24,7 @@ class LegacyWatermarkTest {
     private int lateCount;
 
     private static PartitionWatermark createWatermark() {
-        return PartitionWatermark.createForSource(SourceJobs.createJsonJob().source());
+        return WatermarkFactory.createForSource(SourceJobs.createJsonJob().source());
     }
 
     private void advanceTime(long durationMs) {

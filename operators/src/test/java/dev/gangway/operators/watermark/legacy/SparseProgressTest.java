@@ -7,6 +7,7 @@ import static dev.gangway.protocol.log.RecordBatches.ALL_PARTITIONS_FLAG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.source.SourceJobs;
+import dev.gangway.operators.source.WatermarkFactory;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.log.LogEvent;
@@ -25,7 +26,7 @@ class SparseProgressTest {
     private int flags = ALL_PARTITIONS_FLAG | SPARSE_PRODUCER_FLAG;
 
     private static PartitionWatermark createWatermark() {
-        return PartitionWatermark.createForSource(SourceJobs.createJsonJob().source());
+        return WatermarkFactory.createForSource(SourceJobs.createJsonJob().source());
     }
 
     @BeforeEach

@@ -1,12 +1,12 @@
-package dev.gangway.cli.node;
+package dev.gangway.cli.cluster;
 
 import static dev.gangway.cli.command.Help.EXAMPLE;
 import static dev.gangway.protocol.admin.AdminClient.createRequestId;
 
-import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.DataLossOption;
 import dev.gangway.cli.command.DataLossText;
 import dev.gangway.cli.command.Output;
+import dev.gangway.cli.node.NodeMain;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.DataLossReport;

@@ -1,4 +1,4 @@
-package dev.gangway.cli.node;
+package dev.gangway.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

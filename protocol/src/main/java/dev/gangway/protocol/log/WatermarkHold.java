@@ -1,6 +1,5 @@
-package dev.gangway.protocol.job;
+package dev.gangway.protocol.log;
 
-import dev.gangway.protocol.log.Fault;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

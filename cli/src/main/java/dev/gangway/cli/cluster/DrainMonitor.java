@@ -1,4 +1,4 @@
-package dev.gangway.cli.node;
+package dev.gangway.cli.cluster;
 
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Output;

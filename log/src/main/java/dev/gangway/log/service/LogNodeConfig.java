@@ -1,4 +1,4 @@
-package dev.gangway.log;
+package dev.gangway.log.service;
 
 import dev.gangway.runtime.Address;
 import java.util.List;
