@@ -12,6 +12,8 @@ import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.registry.SchemaRegistryClient;
+import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ public final class Coordinator {
     private final CoordinatorConfig config;
     private final Environment environment;
     private final MetadataLog log;
+    private final SchemaRegistryService schemaRegistry;
     private final MetadataStateMachine stateMachine;
     private final AdminService adminService;
     private final NodeRedirector redirector;
@@ -40,6 +43,12 @@ public final class Coordinator {
     private long nextTransferNs;
 
     public Coordinator(CoordinatorConfig config, Environment environment, MetadataLog log) {
+        this(config, environment, log, new SchemaRegistryClient());
+    }
+
+    public Coordinator(
+            CoordinatorConfig config, Environment environment, MetadataLog log, SchemaRegistryService schemaRegistry) {
+        this.schemaRegistry = schemaRegistry;
         this.config = config;
         this.environment = environment;
         this.log = log;
@@ -88,7 +97,7 @@ public final class Coordinator {
 
     private LeaderTerm beginTerm(MetadataStore store) {
         LOG.info("Coordinator {} is active", config.nodeId());
-        leader = new LeaderTerm(config, environment.loop(), log, store, new LeaderTerm.Owner() {
+        leader = new LeaderTerm(config, environment.loop(), log, store, schemaRegistry, new LeaderTerm.Owner() {
             @Override
             public boolean tryTransferLeadership() {
                 return transferLeadership();

@@ -5,6 +5,7 @@ import dev.gangway.coordinator.admin.LeaderAdminService;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.execution.JobExecutor;
+import dev.gangway.coordinator.execution.SchemaSupervisor;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.NodeRegistry;
@@ -26,6 +27,7 @@ import dev.gangway.coordinator.shard.ShardLeaderSupervisor;
 import dev.gangway.coordinator.shard.TopologyPublisher;
 import dev.gangway.coordinator.topic.KafkaRequestHandler;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.registry.SchemaRegistryService;
 import dev.gangway.runtime.EventLoop;
 import java.util.List;
 import org.slf4j.Logger;
@@ -50,6 +52,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     private final NodeRegistry registry;
     private final JobExecutor executor;
     private final Scheduler scheduler;
+    private final SchemaSupervisor schemas;
     private final MovePlanner movePlanner;
     private final SwitchSupervisor switches;
     private final TopologyPublisher publisher;
@@ -58,7 +61,13 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     private final LeaderAdminService adminService;
     private long publishedVersion;
 
-    LeaderTerm(CoordinatorConfig config, EventLoop loop, MetadataLog log, MetadataStore store, Owner owner) {
+    LeaderTerm(
+            CoordinatorConfig config,
+            EventLoop loop,
+            MetadataLog log,
+            MetadataStore store,
+            SchemaRegistryService schemaRegistry,
+            Owner owner) {
         this.owner = owner;
         this.store = store;
         clock = new LeaderClock(loop);
@@ -67,6 +76,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         executor = new JobExecutor(clock, store, membership, config.epochIntervalMs(), this::scheduleJobsSoon);
         scheduler = new Scheduler(clock, store, membership, executor);
         switches = new SwitchSupervisor(clock, store, membership, executor, scheduler);
+        schemas = new SchemaSupervisor(clock, loop, store, executor, schemaRegistry);
         movePlanner = new MovePlanner(clock, store, membership, executor);
         publisher = new TopologyPublisher(clock, store, membership, movePlanner::findRestoreWatermark);
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
@@ -136,6 +146,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         if (session instanceof WorkerSession worker) {
             if (message instanceof NodeMessage.Preloaded preloaded) {
                 movePlanner.handlePreloaded(worker, preloaded);
+            } else if (message instanceof NodeMessage.NeedSchemas request) {
+                schemas.handleRequest(worker, request);
             } else {
                 executor.handleWorkerMessage(worker, message);
             }

@@ -36,7 +36,7 @@ class ArchitectureTest {
             .and(
                     DescribedPredicate.not(
                             matchName(
-                                    "dev\\.gangway\\.protocol\\.(admin\\.(AdminClient|AdminTransport|LeaderLocator)|job\\.JobFile\\w+)(\\$.*)?")));
+                                    "dev\\.gangway\\.protocol\\.(admin\\.(AdminClient|AdminTransport|LeaderLocator)|registry\\.SchemaRegistryClient|job\\.JobFile\\w+)(\\$.*)?")));
 
     @Test
     void protocolLogicReadsNoSystemClock() {

@@ -27,9 +27,11 @@ final class HeldAttempt {
         return unsettledReports;
     }
 
-    /** The coordinator repeats its request for an epoch instead. */
+    /** The coordinator repeats its request for an epoch instead, and a member its request for schemas. */
     void addReport(NodeMessage report) {
-        if (!(report instanceof NodeMessage.EpochPrepared || report instanceof NodeMessage.InputArrived)) {
+        if (!(report instanceof NodeMessage.EpochPrepared
+                || report instanceof NodeMessage.InputArrived
+                || report instanceof NodeMessage.NeedSchemas)) {
             unsettledReports.add(report);
         }
     }

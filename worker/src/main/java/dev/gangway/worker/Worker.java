@@ -116,6 +116,9 @@ public final class Worker implements CoordinatorSession.Listener {
             prepareAttempt(prepare.deployment());
         } else if (message instanceof CoordinatorMessage.Start start) {
             findAttempt(start.attempt()).ifPresent(held -> runOnMembers(held, GroupMember::start));
+        } else if (message instanceof CoordinatorMessage.Schemas schemas) {
+            findAttempt(schemas.attempt())
+                    .ifPresent(held -> runOnMembers(held, member -> member.addWriterSchemas(schemas.entries())));
         } else if (message instanceof CoordinatorMessage.Abort abort) {
             findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {

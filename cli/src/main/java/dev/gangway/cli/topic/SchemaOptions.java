@@ -9,6 +9,7 @@ import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec.Format;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,14 +25,25 @@ final class SchemaOptions {
     @Option(names = "--format", paramLabel = "FORMAT", description = "json, or avro, which --schema implies.")
     private @Nullable Format format;
 
+    @Option(
+            names = "--schema-registry",
+            paramLabel = "URL",
+            description = "Each value begins with the id of its schema in this Confluent Schema Registry.")
+    private @Nullable String registryUrl;
+
     /** Null if neither option is given. */
     @Nullable
     TopicSchema readSchema() throws IOException {
         if (schemaFile == null) {
-            if (format == Format.AVRO) {
-                throw CommandException.createUsageError("--format=avro requires --schema");
+            if (format == Format.AVRO || registryUrl != null) {
+                throw CommandException.createUsageError(
+                        (registryUrl == null ? "--format=avro" : "--schema-registry") + " requires --schema");
             }
             return format == null ? null : new TopicSchema(Format.JSON, null);
+        }
+        String url = registryUrl == null ? null : SchemaRegistry.normalizeUrl(registryUrl);
+        if (url != null && !SchemaRegistry.isValidUrl(url)) {
+            throw CommandException.createUsageError("--schema-registry: " + SchemaRegistry.URL_RULE);
         }
         if (format == Format.JSON) {
             throw CommandException.createUsageError("--format=json takes no --schema");
@@ -42,7 +54,8 @@ final class SchemaOptions {
                     AvroSchemas.parseSchema(new ObjectMapper()
                                     .readTree(Files.readAllBytes(schemaFile))
                                     .toString())
-                            .toString());
+                            .toString(),
+                    url);
         } catch (AvroRuntimeException | JsonProcessingException error) {
             throw CommandException.createUsageError(schemaFile + " is not an Avro schema: " + error.getMessage());
         }
@@ -52,7 +65,7 @@ final class SchemaOptions {
     ValueCodec createCodec(AdminClient client, String topic) throws IOException {
         TopicSchema schema = readSchema();
         try {
-            return new ValueCodec(schema != null ? schema : client.getTopicSchema(topic));
+            return new ValueCodec(schema != null ? schema : client.getTopicSchema(topic), topic);
         } catch (AdminException error) {
             if (error.getError().kind() != AdminError.Kind.NOT_FOUND) {
                 throw error;

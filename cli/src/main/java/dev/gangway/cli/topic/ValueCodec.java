@@ -25,6 +25,7 @@ public final class ValueCodec {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
     private final @Nullable AvroJsonConverter avro;
+    private @Nullable PrefixedValues prefixedValues;
 
     /** Reads a number with a fraction as a BigDecimal, except negative zero, which only a double holds. */
     private static final class ExactNumberParser extends JsonParserDelegate {
@@ -38,6 +39,15 @@ public final class ValueCodec {
         }
     }
 
+    /** Also uses the schema registry of {@code topic}, if it has one. */
+    ValueCodec(TopicSchema schema, String topic) {
+        this(schema);
+        if (schema.registryUrl() != null && schema.schema() != null) {
+            prefixedValues = new PrefixedValues(schema.registryUrl(), topic, schema.schema());
+        }
+    }
+
+    /** A codec of values without a schema id. */
     public ValueCodec(TopicSchema schema) {
         avro = schema.schema() == null ? null : new AvroJsonConverter(AvroSchemas.parseSchema(schema.schema()));
     }
@@ -45,7 +55,8 @@ public final class ValueCodec {
     public byte[] encodeValue(String line) throws IOException {
         byte[] text = line.getBytes(UTF_8);
         JsonNode object = parseObject(text);
-        return avro == null ? text : avro.encodeAvro(object);
+        byte[] value = avro == null ? text : avro.encodeAvro(object);
+        return prefixedValues == null ? value : prefixedValues.addPrefix(value);
     }
 
     /** The names of the top-level fields that {@link #encodeValue} has left out, because the schema lacks them. */
@@ -80,6 +91,9 @@ public final class ValueCodec {
     public JsonNode decodeValue(byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
+        }
+        if (prefixedValues != null) {
+            return prefixedValues.decodeValue(value);
         }
         return avro == null ? parseObject(value) : avro.decodeAvro(value);
     }

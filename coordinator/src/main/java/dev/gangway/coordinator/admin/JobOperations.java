@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
@@ -30,9 +32,11 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -99,12 +103,20 @@ final class JobOperations {
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
         spec = spec.replaceSource(JobSchemas.mergeSchema(input, job, update));
+        SchemaRegistry registry = spec.source().decoding().registry();
+        if (registry != null) {
+            // The registry has moved, with its ids.
+            spec = spec.replaceRegistry(new SchemaRegistry(
+                    requireNonNull(update.source().decoding().findRegistryUrl()),
+                    registry.writerSchemas(),
+                    registry.outputIdsByStageId()));
+        }
         validateSpec(spec);
         applyUpdate(transaction, job, spec);
         TopicOperations.applyOutputRetentions(transaction, update);
         String topicSchema = input.schema() == null ? null : input.schema().schema();
         String jobSchema = spec.source().schema();
-        if (!spec.source().equals(job.spec().source())
+        if (!Objects.equals(jobSchema, job.spec().source().schema())
                 && topicSchema != null
                 && jobSchema != null
                 && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
@@ -135,7 +147,8 @@ final class JobOperations {
         if (spec.equals(job.spec())) {
             return;
         }
-        boolean schemaChanged = !spec.source().equals(job.spec().source());
+        boolean schemaChanged =
+                !Objects.equals(spec.source().schema(), job.spec().source().schema());
         JobDefinition.Stage ids = job.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
         if (schemaChanged && ids != null && ids.outputTopicId() != Deployment.NO_TOPIC) {
             TopicInfo unique = metadata.getTopic(ids.outputTopicId()).info();

@@ -13,9 +13,12 @@ import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class JobSchemas {
     static JobSpec resolveSchema(@Nullable Topic input, JobSpec spec) {
         String text = spec.source().schema();
         TopicSchema topicSchema = input == null ? null : input.schema();
+        String registryUrl = spec.source().decoding().findRegistryUrl();
         if (input != null && topicSchema != null) {
             if (topicSchema.format() != spec.source().format()) {
                 throw refuseMismatch(
@@ -38,11 +42,16 @@ final class JobSchemas {
                         "source.format: the format is "
                                 + topicSchema.format().name().toLowerCase(Locale.ROOT));
             }
-            if (text != null && topicSchema.schema() != null) {
+            if ((registryUrl == null) != (topicSchema.registryUrl() == null)) {
+                throw refuseMismatch(
+                        input,
+                        "source.schema_registry: the values have " + (registryUrl == null ? "a" : "no") + " schema id");
+            }
+            if (registryUrl == null && text != null && topicSchema.schema() != null) {
                 text = selectSchema(input, topicSchema.schema(), spec, text);
             }
         }
-        return spec.replaceSource(spec.source().replaceSchema(text, Decoding.CURRENT));
+        return spec.replaceSource(spec.source().replaceSchema(text, Decoding.createDecoding(registryUrl)));
     }
 
     private static String selectSchema(Topic input, String writerText, JobSpec spec, String readerText) {
@@ -96,7 +105,7 @@ final class JobSchemas {
                 Kind.INVALID,
                 difference + " in topic " + input.info().name()
                         + ", unlike in the job. Correct the job, or declare what the"
-                        + " producers write with 'gangway topic alter' and --schema or --format");
+                        + " producers write with 'gangway topic alter' and --schema, --schema-registry or --format");
     }
 
     /** The source of {@code job} after an update with the file {@code update}, which has the same format. */
@@ -108,6 +117,9 @@ final class JobSchemas {
         Schema old = AvroSchemas.parseSchema(oldText);
         Schema requested =
                 AvroSchemas.parseSchema(requireNonNull(update.source().schema()));
+        if (job.spec().source().decoding().registry() != null) {
+            return replaceReaderSchema(job, requested);
+        }
         if (!hasEqualPrefix(old, requested) && input.schemaDeclared()) {
             requested = AvroSchemas.parseSchema(
                     requireNonNull(resolveSchema(input, update).source().schema()));
@@ -117,6 +129,44 @@ final class JobSchemas {
                     Kind.INVALID, "source.schema cannot be updated, except by appending fields that have a default");
         }
         return extendSchema(job, requested);
+    }
+
+    /** With a registry, fields may be added, removed and reordered. The job's state and rows depend on their types. */
+    private static JobSpec.Source replaceReaderSchema(Job job, Schema requested) {
+        JobSpec.Source source = job.spec().source();
+        String oldText = requireNonNull(source.schema());
+        if (AvroSchemas.parseSchema(oldText).toString().equals(requested.toString())) {
+            return source;
+        }
+        Stream.concat(
+                        Stream.of(oldText),
+                        source.decoding().formerSchemas().stream().map(Decoding.FormerSchema::schema))
+                .forEach(text -> requireEqualTypes("", AvroSchemas.parseSchema(text), requested, new HashSet<>()));
+        return switchSchema(job, requested);
+    }
+
+    private static void requireEqualTypes(String path, Schema oldType, Schema newType, Set<String> visitedRecords) {
+        Schema old = AvroSchemas.removeNullBranch(oldType);
+        Schema update = AvroSchemas.removeNullBranch(newType);
+        if (old.getType() == Schema.Type.RECORD && update.getType() == Schema.Type.RECORD) {
+            if (visitedRecords.add(old.getFullName() + " " + update.getFullName())) {
+                for (Schema.Field field : old.getFields()) {
+                    Schema.Field other = update.getField(field.name());
+                    if (other != null) {
+                        requireEqualTypes(path + "." + field.name(), field.schema(), other.schema(), visitedRecords);
+                    }
+                }
+            }
+        } else if (!old.equals(update) && !isEnumExtension(old, update)) {
+            throw new AdminException(
+                    Kind.INVALID, "source.schema: the type of field " + path.substring(1) + " cannot be updated");
+        }
+    }
+
+    private static boolean isEnumExtension(Schema old, Schema update) {
+        return old.getType() == Schema.Type.ENUM
+                && update.getType() == Schema.Type.ENUM
+                && Collections.indexOfSubList(update.getEnumSymbols(), old.getEnumSymbols()) == 0;
     }
 
     /** Equal types have equal logical types, which decide how a key is normalized. */
@@ -135,10 +185,13 @@ final class JobSchemas {
     /** The source of {@code job} after its topic has got {@code schema}. */
     static JobSpec.Source adoptTopicSchema(Job job, TopicSchema schema) {
         JobSpec.Source source = job.spec().source();
-        if (source.schema() == null && schema.schema() == null) {
+        boolean prefixed = source.decoding().registry() != null;
+        if ((source.schema() == null && schema.schema() == null) || (prefixed && schema.registryUrl() != null)) {
             return source;
         }
-        if (source.schema() == null
+        if (prefixed
+                || schema.registryUrl() != null
+                || source.schema() == null
                 || schema.schema() == null
                 || !areCompatible(AvroSchemas.parseSchema(source.schema()), AvroSchemas.parseSchema(schema.schema()))) {
             throw new AdminException(
@@ -157,11 +210,16 @@ final class JobSchemas {
     /** Appends the fields that only {@code schema} has. They apply from the job's next switch on. */
     private static JobSpec.Source extendSchema(Job job, Schema schema) {
         JobSpec.Source source = job.spec().source();
+        Schema old = AvroSchemas.parseSchema(requireNonNull(source.schema()));
+        return schema.getFields().size() <= old.getFields().size()
+                ? source
+                : switchSchema(job, AvroSchemas.appendFields(old, schema));
+    }
+
+    private static JobSpec.Source switchSchema(Job job, Schema schema) {
+        JobSpec.Source source = job.spec().source();
         String oldText = requireNonNull(source.schema());
-        Schema old = AvroSchemas.parseSchema(oldText);
-        if (schema.getFields().size() <= old.getFields().size()) {
-            return source;
-        } else if (hasFixedInput(job)) {
+        if (hasFixedInput(job)) {
             throw new AdminException(Kind.INVALID, "source.schema cannot be updated in a backfill; submit it again");
         }
         List<Decoding.FormerSchema> formerSchemas =
@@ -169,7 +227,10 @@ final class JobSchemas {
         formerSchemas.add(new Decoding.FormerSchema(
                 oldText, JobSwitches.hasStarted(job) ? Decoding.FormerSchema.NEXT_SWITCH : Watermarks.MIN));
         return source.replaceSchema(
-                AvroSchemas.appendFields(old, schema).toString(),
-                new Decoding(source.decoding().legacyRules(), List.copyOf(formerSchemas)));
+                schema.toString(),
+                new Decoding(
+                        source.decoding().legacyRules(),
+                        List.copyOf(formerSchemas),
+                        source.decoding().registry()));
     }
 }

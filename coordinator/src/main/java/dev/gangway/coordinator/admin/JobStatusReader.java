@@ -152,10 +152,16 @@ final class JobStatusReader {
         if (job.state() == JobState.RECOVERING) {
             reasons.add(job.attempt().reason());
         }
+        if (driver.getRegistryFailure() != null) {
+            reasons.add("waiting for " + driver.getRegistryFailure());
+        }
         if (job.awaitsFirstCopy()) {
             reasons.add("waiting for the first commit of copy 0");
         } else if (!driver.isFenced()) {
-            reasons.add("waiting for the fence of its shards");
+            reasons.add(
+                    driver.hasOutputSchemaIds()
+                            ? "waiting for the fence of its shards"
+                            : "registering the schemas of its rows");
         } else if (!driver.isStarted()) {
             reasons.add("waiting for " + driver.getUnpreparedWorkers().size() + " workers to prepare");
         }

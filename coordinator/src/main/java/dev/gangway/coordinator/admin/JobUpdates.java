@@ -52,6 +52,11 @@ final class JobUpdates {
         requireEqual("source.topic", old, update, JobSpec.Source::topic);
         requireEqual("source.format", old, update, JobSpec.Source::format);
 
+        requireEqual(
+                "source.schema_registry",
+                old,
+                update,
+                source -> source.decoding().registry() == null);
         requireEqual("source.event_time", old, update, source -> Optional.ofNullable(source.eventTimeField()));
         requireEqualOrDefault(
                 "source.max_out_of_orderness",

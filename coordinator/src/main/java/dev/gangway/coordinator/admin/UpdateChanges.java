@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.avro.Schema;
 
 /** Describes the difference that an update makes to a job and its topics. */
@@ -28,9 +29,18 @@ final class UpdateChanges {
                 update.spec().minParallelism());
         addNumberChange(
                 changes, "replicas", old.spec().replicas(), update.spec().replicas());
-        listFields(update.spec()).stream()
-                .skip(listFields(old.spec()).size())
-                .forEach(field -> changes.add("append the optional field " + field.name() + " to source.schema"));
+        String registryUrl = update.spec().source().decoding().findRegistryUrl();
+        if (!Objects.equals(registryUrl, old.spec().source().decoding().findRegistryUrl())) {
+            changes.add("change source.schema_registry to " + registryUrl);
+        }
+        if (registryUrl == null) {
+            listFields(update.spec()).stream()
+                    .skip(listFields(old.spec()).size())
+                    .forEach(field -> changes.add("append the optional field " + field.name() + " to source.schema"));
+        } else if (!Objects.equals(
+                old.spec().source().schema(), update.spec().source().schema())) {
+            changes.add("replace source.schema");
+        }
         for (JobSpec.Window window : old.spec().windows()) {
             if (update.findStage(window.stageId()) == null) {
                 changes.add("remove " + describeWindow(window) + "; the topic and its rows stay");

@@ -17,6 +17,7 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * Deploys one attempt.
  *
  * <ol>
- *   <li>Wait until the job's fence is confirmed. After an ordinary restart it already is.
+ *   <li>Wait until the job's fence is confirmed. After an ordinary restart it already is. Also wait for the schema ids of its rows.
  *   <li>Send {@code Prepare} to every worker. When all have answered, send {@code Start}.
  *   <li>Let the {@link EpochCommitter} commit epochs.
  * </ol>
@@ -54,6 +55,7 @@ public final class AttemptDriver {
     private final AttemptMetrics metrics;
     private final RestartTimer restartTimer;
     private Deployment deployment;
+    private @Nullable String registryFailure;
     private boolean fenced;
     private boolean hasCommitted;
     private boolean stopped;
@@ -149,13 +151,35 @@ public final class AttemptDriver {
     void startIfFenced() {
         Metadata metadata = store.getCommitted();
         Job job = metadata.getJob(getJobId());
-        if (!fenced && !stopped && metadata.findFence(job).endWatermark() != null && !job.awaitsFirstCopy()) {
+        if (!fenced
+                && !stopped
+                && metadata.findFence(job).endWatermark() != null
+                && !job.awaitsFirstCopy()
+                && hasOutputSchemaIds()) {
             fenced = true;
             deployment = buildCurrentDeployment();
             restartTimer.recordFenced();
             committer.start();
             instructWorkers(listSessions());
         }
+    }
+
+    /** False while the attempt waits for the registry to identify the schema of one of its stages' rows. */
+    public boolean hasOutputSchemaIds() {
+        SchemaRegistry registry =
+                store.getCommitted().findRegistry(store.getCommitted().getJob(getJobId()));
+        return registry == null
+                || deployment.spec().windows().stream()
+                        .allMatch(window -> registry.outputIdsByStageId().containsKey(window.stageId()));
+    }
+
+    /** Why the job's last request to its schema registry has failed; null if it has not. */
+    public @Nullable String getRegistryFailure() {
+        return registryFailure;
+    }
+
+    void setRegistryFailure(@Nullable String failure) {
+        registryFailure = failure;
     }
 
     void stop() {

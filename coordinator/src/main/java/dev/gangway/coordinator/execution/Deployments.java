@@ -47,7 +47,8 @@ final class Deployments {
         return new Deployment(
                 job.id(),
                 job.attempt().number(),
-                spec.replaceStages(spec.name(), spec.deduplicate(), windows),
+                spec.replaceStages(spec.name(), spec.deduplicate(), windows)
+                        .replaceRegistry(metadata.findRegistry(job)),
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),

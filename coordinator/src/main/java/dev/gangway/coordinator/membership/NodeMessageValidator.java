@@ -63,6 +63,8 @@ final class NodeMessageValidator {
             return hasNoNull(report.redirectedNodeIds());
         } else if (message instanceof NodeMessage.AttemptFailed failure) {
             return failure.reason() != null;
+        } else if (message instanceof NodeMessage.NeedSchemas request) {
+            return request.schemaIds() != null;
         } else if (message instanceof NodeMessage.CreateTopic request) {
             return request.name() != null;
         } else if (message instanceof NodeMessage.DeleteTopic request) {

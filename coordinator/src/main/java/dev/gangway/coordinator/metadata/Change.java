@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
@@ -13,6 +15,9 @@ import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.protocol.registry.WriterSchema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +177,25 @@ public sealed interface Change {
         public void applyTo(Metadata metadata) {
             Job job = metadata.findJob(jobId);
             metadata.putJob(job == null ? Job.createJob(jobId, definition, timeMs) : job.replaceDefinition(definition));
+        }
+    }
+
+    /** Stores answers of the job's schema registry; see {@link SchemaRegistry#mergeAnswers}. */
+    record RecordSchemas(
+            long jobId, List<WriterSchema> entries, List<Integer> removedIds, Map<Integer, Integer> outputIds)
+            implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job job = metadata.getJob(jobId);
+            SchemaRegistry registry =
+                    requireNonNull(job.spec().source().decoding().registry());
+            JobSpec spec = job.spec().replaceRegistry(registry.mergeAnswers(entries, removedIds, outputIds));
+            metadata.putJob(job.replaceDefinition(job.definition().replaceStages(spec, stage -> stage)));
+            if (!outputIds.isEmpty()
+                    || entries.stream().anyMatch(entry -> registry.findWriterSchema(entry.id()) == null)) {
+                // Starts the attempts that wait for an output id, and renews the log nodes' copies of the job.
+                metadata.advanceTopologyVersion();
+            }
         }
     }
 

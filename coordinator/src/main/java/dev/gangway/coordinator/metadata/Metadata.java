@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -212,6 +213,16 @@ public final class Metadata {
                 .filter(job -> job.definition().parentId() == parent.firstCopyId())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The stored answers of the job's registry. A fill shares those of its parent. */
+    public @Nullable SchemaRegistry findRegistry(Job job) {
+        long parentId = job.definition().parentId();
+        return (parentId == 0 ? job : getJob(parentId))
+                .spec()
+                .source()
+                .decoding()
+                .registry();
     }
 
     /** The fence that the job's attempts write with. */

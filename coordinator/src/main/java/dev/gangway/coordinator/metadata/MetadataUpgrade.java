@@ -30,6 +30,7 @@ final class MetadataUpgrade {
                         .put("reconnectTimeoutMs", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS)
                         .putObject("decoding")
                         .put("legacyRules", true)
+                        .putNull("registry")
                         .putArray("formerSchemas");
             }
             JobUpgrade.convertJobs(record);
@@ -46,6 +47,9 @@ final class MetadataUpgrade {
                     ((ObjectNode) parent).putNull("zone");
                 } else if (parent.has("jobId")) {
                     ((ObjectNode) parent).put("schemaDeclared", false);
+                    if (parent.get("schema") instanceof ObjectNode schema) {
+                        schema.putNull("registryUrl");
+                    }
                 }
             }
         }

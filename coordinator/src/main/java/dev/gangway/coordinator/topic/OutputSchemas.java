@@ -14,7 +14,10 @@ public final class OutputSchemas {
 
     /** The schema of the input, and of the unique rows. */
     public static TopicSchema getInputSchema(JobSpec job) {
-        return new TopicSchema(job.source().format(), job.source().schema());
+        return new TopicSchema(
+                job.source().format(),
+                job.source().schema(),
+                job.source().decoding().findRegistryUrl());
     }
 
     public static TopicSchema buildCountSchema(JobSpec job, JobSpec.Window window) {
@@ -34,6 +37,9 @@ public final class OutputSchemas {
         for (String countField : window.countFields()) {
             fields = fields.requiredLong(countField);
         }
-        return new TopicSchema(JobSpec.Format.AVRO, fields.endRecord().toString());
+        return new TopicSchema(
+                JobSpec.Format.AVRO,
+                fields.endRecord().toString(),
+                job.source().decoding().findRegistryUrl());
     }
 }

@@ -17,6 +17,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
 import dev.gangway.protocol.job.OutputRetention;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import java.util.Objects;
 import org.apache.avro.AvroRuntimeException;
@@ -166,6 +167,9 @@ public final class TopicOperations {
         String text = schema.schema();
         if (schema.format() == null || (schema.format() == JobSpec.Format.AVRO) != (text != null)) {
             throw new AdminException(Kind.INVALID, "format avro needs a schema, and format json takes none");
+        }
+        if (schema.registryUrl() != null && (text == null || !SchemaRegistry.isValidUrl(schema.registryUrl()))) {
+            throw new AdminException(Kind.INVALID, "registry_url requires format avro; " + SchemaRegistry.URL_RULE);
         }
         if (text == null) {
             return;

@@ -1,9 +1,14 @@
 package dev.gangway.operators.format;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** The key has the type of the input field, without its null branch. All other fields are longs. */
 final class AvroCountRowEncoder implements CountRowEncoder {
@@ -11,8 +16,14 @@ final class AvroCountRowEncoder implements CountRowEncoder {
     private final Schema.Type keyType;
     private final List<Key> enumSymbols;
     private final int sizeCount;
+    private final byte[] prefix;
 
-    AvroCountRowEncoder(String inputSchema, JobSpec.Window window) {
+    /** {@code registry} has the schema id of the stage's rows. */
+    AvroCountRowEncoder(String inputSchema, JobSpec.Window window, @Nullable SchemaRegistry registry) {
+        Integer schemaId = registry == null
+                ? null
+                : requireNonNull(registry.outputIdsByStageId().get(window.stageId()));
+        prefix = schemaId == null ? new byte[0] : SchemaPrefix.addPrefix(schemaId, new byte[0]);
         Schema keySchema = AvroSchemas.removeNullBranch(
                 AvroSchemas.parseSchema(inputSchema).getField(window.keyField()).schema());
         keyType = keySchema.getType();
@@ -22,12 +33,19 @@ final class AvroCountRowEncoder implements CountRowEncoder {
 
     @Override
     public boolean hasOnlyAvroIntegers() {
+        return prefix.length == 0 && hasIntegerKey();
+    }
+
+    private boolean hasIntegerKey() {
         return keyType == Schema.Type.LONG || keyType == Schema.Type.INT;
     }
 
     @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
-        if (hasOnlyAvroIntegers()) {
+        if (prefix.length > 0) {
+            row.writeBytes(prefix);
+        }
+        if (hasIntegerKey()) {
             row.writeZigzag(key.getLong());
         } else {
             writeNonIntegerKey(key, row);

@@ -115,10 +115,14 @@ final class AvroType {
         }
     }
 
-    private void skipFields(ByteReader input, int depth) {
+    static void checkDepth(int depth) {
         if (depth > MAX_DEPTH) {
             throw new MalformedDataException("records are nested more than " + MAX_DEPTH + " deep");
         }
+    }
+
+    private void skipFields(ByteReader input, int depth) {
+        checkDepth(depth);
         for (int index = 0; index < children.length && !empty; index++) {
             children[index].skipDatum(input, depth);
         }
@@ -146,7 +150,7 @@ final class AvroType {
         return start;
     }
 
-    private static int readIndex(ByteReader input, int count, String description) {
+    static int readIndex(ByteReader input, int count, String description) {
         long index = input.readZigzag();
         if (index < 0 || index >= count) {
             throw new MalformedDataException(description + " index is out of range");

@@ -8,7 +8,10 @@ public interface CountRowEncoder {
     static CountRowEncoder createEncoder(JobSpec job, JobSpec.Window window) {
         return switch (job.source().format()) {
             case AVRO ->
-                new AvroCountRowEncoder(Objects.requireNonNull(job.source().schema()), window);
+                new AvroCountRowEncoder(
+                        Objects.requireNonNull(job.source().schema()),
+                        window,
+                        job.source().decoding().registry());
             case JSON -> new JsonCountRowEncoder(window, job.source().decoding().legacyRules());
         };
     }

@@ -1,8 +1,11 @@
 package dev.gangway.operators.format;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The decoders of a job's current and former schemas. */
 public final class EventDecoders {
@@ -10,11 +13,16 @@ public final class EventDecoders {
     private final EventDecoder[] formerDecoders;
     private final long[] untilWatermarks;
 
-    public EventDecoders(JobSpec job) {
+    /** {@code schemas} is null unless the job has a registry. */
+    public EventDecoders(JobSpec job, @Nullable WriterSchemas schemas) {
         List<Decoding.FormerSchema> formerSchemas = job.source().decoding().formerSchemas();
-        currentDecoder = EventDecoder.createDecoder(job);
+        currentDecoder = schemas == null
+                ? EventDecoder.createDecoder(job)
+                : new PrefixedEventDecoder(job, requireNonNull(job.source().schema()), schemas);
         formerDecoders = formerSchemas.stream()
-                .map(former -> new AvroEventDecoder(job, former.schema()))
+                .map(former -> schemas == null
+                        ? new AvroEventDecoder(job, former.schema())
+                        : new PrefixedEventDecoder(job, former.schema(), schemas))
                 .toArray(EventDecoder[]::new);
         untilWatermarks = formerSchemas.stream()
                 .mapToLong(Decoding.FormerSchema::untilWatermark)

@@ -3,23 +3,76 @@ package dev.gangway.operators.source;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.log.BatchDecompressor;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.registry.SchemaPrefix;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result. */
 final class BatchReader {
+    private static final int MAX_REQUESTED_IDS = 64;
+
     private final RecordClassifier classifier;
     private final ByteWriter storedRecords = new ByteWriter(0);
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final RecordCursor cursor = new RecordCursor();
     private final BatchSummary summary = new BatchSummary();
 
-    BatchReader(RecordClassifier classifier) {
+    private final @Nullable WriterSchemas schemas;
+
+    /** The size of the records that {@link #requireSchemas} has opened for the next {@link #readBatch}, or -1. */
+    private int openedBytes = -1;
+
+    BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas) {
         this.classifier = classifier;
+        this.schemas = schemas;
+    }
+
+    /** Precedes {@link #readBatch}, so that a batch is read completely or not at all. Throws {@link UnknownSchemasException}. */
+    void requireSchemas(ByteBuf batches, int index) {
+        if (schemas == null) {
+            return;
+        }
+        long appendTimeMs = batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
+        schemas.startBatch(appendTimeMs);
+        int recordBytes;
+        try {
+            int attributes = batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET);
+            recordBytes = openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            cursor.validateRecordCount(batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1L);
+        } catch (MalformedDataException e) {
+            // readBatch reports it.
+            return;
+        }
+        Set<Integer> unknownIds = new TreeSet<>();
+        while (cursor.hasNextRecord() && unknownIds.size() < MAX_REQUESTED_IDS) {
+            int id = readSchemaId();
+            if (id != SchemaPrefix.NO_ID && !schemas.isDecided(id)) {
+                unknownIds.add(id);
+            }
+        }
+        if (!unknownIds.isEmpty()) {
+            throw new UnknownSchemasException(
+                    unknownIds.stream().mapToInt(Integer::intValue).toArray(), appendTimeMs);
+        }
+        cursor.wrapRecords(cursor.getArray(), 0, recordBytes);
+        openedBytes = recordBytes;
+    }
+
+    private int readSchemaId() {
+        try {
+            cursor.readNextRecord();
+        } catch (MalformedDataException e) {
+            return SchemaPrefix.NO_ID;
+        }
+        return SchemaPrefix.readId(cursor.getArray(), cursor.getValueOffset(), cursor.getValueLength());
     }
 
     /** Reads the batch at {@code index} from {@code state.nextOffset} on, and advances that offset. Returns the batch's decompressed size. */
@@ -38,7 +91,10 @@ final class BatchReader {
         int decodedBytes = RecordBatches.getSize(batches, index);
         String batchFailure = null;
         try {
-            int recordBytes = openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            int recordBytes = openedBytes >= 0
+                    ? openedBytes
+                    : openRecords(batches, index, attributes & RecordBatches.COMPRESSION_MASK);
+            openedBytes = -1;
             decodedBytes = RecordBatches.HEADER_BYTES + recordBytes;
             cursor.validateRecordCount(recordCount);
         } catch (MalformedDataException e) {

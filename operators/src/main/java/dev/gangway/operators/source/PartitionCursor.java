@@ -30,6 +30,8 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     /**
      * Like {@link #readBatches}, but consumes {@code batches}, and stops once {@code maxBytes} are decoded. Call it again
      * with the same arguments while {@code batches} is readable. Returns the decompressed size of what it has read.
+     *
+     * @throws UnknownSchemasException with {@code batches} at the batch that cannot be read yet
      */
     public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long maxBytes) {
         int eventIndex = 0;

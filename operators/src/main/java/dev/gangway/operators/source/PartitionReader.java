@@ -41,6 +41,7 @@ public final class PartitionReader extends PartitionCursor {
     @Override
     int readBatch(ByteBuf batches, int index) {
         RecordFilter filter = source.filter;
+        source.batchReader.requireSchemas(batches, index);
         DeferredRange range = source.isOverBudget() ? deferred.startBatch(state) : null;
         filter.startScan(state.committedWatermark, range);
         int decodedBytes = source.batchReader.readBatch(batches, index, state);

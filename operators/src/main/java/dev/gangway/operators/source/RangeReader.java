@@ -43,6 +43,7 @@ public final class RangeReader extends PartitionCursor {
 
     @Override
     int readBatch(ByteBuf batches, int index) {
+        source.batchReader.requireSchemas(batches, index);
         DeferredRange range = ranges.element();
         if (remainder.storedBytes == 0) {
             rangeEndTime = source.hasOutlierBudget() ? Math.max(endTime, range.times.findOutlierLimit()) : endTime;

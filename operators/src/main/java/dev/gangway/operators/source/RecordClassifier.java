@@ -10,6 +10,7 @@ import dev.gangway.operators.format.ExceptionRows.Reason;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +34,11 @@ final class RecordClassifier {
     private final long expiryMs;
     private final StepCounts counts = new StepCounts();
 
-    RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink) {
+    RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink, @Nullable WriterSchemas schemas) {
         this.filter = filter;
         this.sink = sink;
         exceptionRows = new ExceptionRows(job.source().describeEventTime());
-        decoders = new EventDecoders(job);
+        decoders = new EventDecoders(job, schemas);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
         maxClockSkewMs = job.source().maxClockSkewMs();

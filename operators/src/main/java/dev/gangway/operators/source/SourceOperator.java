@@ -1,9 +1,14 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.operators.StepCounts;
+import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.protocol.registry.WriterSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The source stage of one member: creates the partition readers, which share its decoder, buffers, counters and
@@ -26,6 +31,7 @@ public final class SourceOperator {
     private final InputHistogram outliers;
 
     private final RecordClassifier classifier;
+    private final @Nullable WriterSchemas schemas;
 
     /** A source that defers no record. */
     public SourceOperator(JobSpec job, EventSink sink) {
@@ -43,8 +49,18 @@ public final class SourceOperator {
         histogram = new InputHistogram(sampleBytes);
         outliers = new InputHistogram(sampleBytes);
         filter = new RecordFilter(histogram, outliers);
-        classifier = new RecordClassifier(job, filter, sink);
-        batchReader = new BatchReader(classifier);
+        SchemaRegistry registry = source.decoding().registry();
+        schemas = registry == null ? null : new WriterSchemas();
+        classifier = new RecordClassifier(job, filter, sink, schemas);
+        batchReader = new BatchReader(classifier, schemas);
+        addWriterSchemas(registry == null ? List.of() : registry.writerSchemas());
+    }
+
+    /** Lets a cursor continue after an {@link UnknownSchemasException}. */
+    public void addWriterSchemas(List<WriterSchema> entries) {
+        if (schemas != null) {
+            schemas.addEntries(entries);
+        }
     }
 
     /** {@code endOffset} matters in backfill mode only. */

@@ -156,7 +156,7 @@ class AvroFormatTest {
     private static EventDecoder createLegacyDecoder(String schema) {
         JobSpec job = SourceJobs.createAvroJob(schema);
         return EventDecoder.createDecoder(
-                job.replaceSource(job.source().replaceSchema(schema, new Decoding(true, List.of()))));
+                job.replaceSource(job.source().replaceSchema(schema, new Decoding(true, List.of(), null))));
     }
 
     private static String decodeCard(EventDecoder decoder, byte[] card) {

@@ -152,7 +152,7 @@ class JsonFormatTest {
 
     @Test
     void onlyAJobOfAnEarlierReleaseKeepsItsRules() {
-        JobSpec legacyJob = job.replaceSource(job.source().replaceSchema(null, new Decoding(true, List.of())));
+        JobSpec legacyJob = job.replaceSource(job.source().replaceSchema(null, new Decoding(true, List.of(), null)));
         for (String text : List.of("\uFEFF{\"id\":1,\"time\":0}", "{\"id\":1,\"time\":\"1970-01-01 00:00:00 UTC\"}")) {
             byte[] value = text.getBytes(UTF_8);
             assertThat(decoder.decodeValue(value, 0, value.length).getEventTimeMs())

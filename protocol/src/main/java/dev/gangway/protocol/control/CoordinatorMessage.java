@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.runtime.Address;
 import java.nio.ByteBuffer;
@@ -27,7 +28,8 @@ public sealed interface CoordinatorMessage {
                     Preload.class,
                     AdvancePreload.class,
                     Reply.class,
-                    Refused.class));
+                    Refused.class,
+                    Schemas.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -78,6 +80,9 @@ public sealed interface CoordinatorMessage {
      * Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned.
      */
     record Prepare(Deployment deployment) implements CoordinatorMessage {}
+
+    /** Answers {@link NodeMessage.NeedSchemas} with committed entries. */
+    record Schemas(long attempt, List<WriterSchema> entries) implements CoordinatorMessage {}
 
     /** Phase two: every worker has prepared. */
     record Start(long attempt) implements CoordinatorMessage {}

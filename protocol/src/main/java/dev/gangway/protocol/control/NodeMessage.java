@@ -37,7 +37,8 @@ public sealed interface NodeMessage {
                     Reconnecting.class,
                     Restored.class,
                     InputArrived.class,
-                    RedirectReport.class));
+                    RedirectReport.class,
+                    NeedSchemas.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -191,6 +192,12 @@ public sealed interface NodeMessage {
      */
     record AttemptFailed(
             long attempt, String reason, @Nullable String peer, boolean fatal) implements AttemptReport {}
+
+    /**
+     * A member waits at a batch with {@code schemaIds}, and repeats this message until {@link CoordinatorMessage.Schemas}
+     * covers the batch's {@code appendTimeMs}.
+     */
+    record NeedSchemas(long attempt, int[] schemaIds, long appendTimeMs) implements AttemptReport {}
 
     /** Every key group of the {@link CoordinatorMessage.Preload} with {@code preloadId} has caught up. */
     record Preloaded(long jobId, long preloadId) implements NodeMessage {}

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
 import org.apache.avro.generic.GenericData;
@@ -24,6 +25,13 @@ public final class AvroSchemas {
     public static Schema parseSchema(String text) {
         // A field with an invalid default is required; see encodeDefault.
         return new Schema.Parser().setValidateDefaults(false).parse(text);
+    }
+
+    /** A registry accepts names that the specification does not. */
+    public static Schema parseWriterSchema(String text) {
+        return new Schema.Parser(NameValidator.NO_VALIDATION)
+                .setValidateDefaults(false)
+                .parse(text);
     }
 
     /** The only non-null branch of a union, or else {@code schema} itself. */
@@ -104,12 +112,15 @@ public final class AvroSchemas {
 
     /** Ignores the names of types, documentation and properties, except those that give a value its unit. */
     public static boolean hasSameEncoding(Schema first, Schema second) {
-        Schema firstValue = removeNullBranch(first);
-        Schema secondValue = removeNullBranch(second);
         return describeEncoding(first).equals(describeEncoding(second))
-                && findTimeUnitsPerMs(firstValue).orElse(1)
-                        == findTimeUnitsPerMs(secondValue).orElse(1)
-                && Objects.equals(firstValue.getObjectProp("scale"), secondValue.getObjectProp("scale"));
+                && hasSameUnit(removeNullBranch(first), removeNullBranch(second));
+    }
+
+    /** Compares the units of times and the scales of decimals. */
+    public static boolean hasSameUnit(Schema first, Schema second) {
+        return findTimeUnitsPerMs(first).orElse(1) == findTimeUnitsPerMs(second).orElse(1)
+                && Objects.requireNonNullElse(first.getObjectProp("scale"), 0)
+                        .equals(Objects.requireNonNullElse(second.getObjectProp("scale"), 0));
     }
 
     private static String describeEncoding(Schema schema) {

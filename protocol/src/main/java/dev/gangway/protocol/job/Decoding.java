@@ -1,6 +1,8 @@
 package dev.gangway.protocol.job;
 
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's history adds to its file, so that every replay decodes a record as the first reading did. The
@@ -8,10 +10,28 @@ import java.util.List;
  *
  * @param legacyRules whether release 0.2.0 or an earlier one stored the job. Its state and its rows contain keys as
  *     that release normalized them, so it keeps those rules for values and keys
- * @param formerSchemas oldest first. The fields of each are a prefix of the fields of the next, and of the job's schema
+ * @param formerSchemas oldest first. The fields of each are a prefix of the fields of the next, and of the job's schema,
+ *     unless the job has a registry
+ * @param registry null if values are raw datums. Its URL is the only part of this record that the job file sets
  */
-public record Decoding(boolean legacyRules, List<FormerSchema> formerSchemas) {
-    public static final Decoding CURRENT = new Decoding(false, List.of());
+public record Decoding(
+        boolean legacyRules,
+        List<FormerSchema> formerSchemas,
+        @Nullable SchemaRegistry registry) {
+    public static final Decoding CURRENT = new Decoding(false, List.of(), null);
+
+    /** The decoding of a new job. */
+    public static Decoding createDecoding(@Nullable String registryUrl) {
+        return registryUrl == null ? CURRENT : CURRENT.replaceRegistry(new SchemaRegistry(registryUrl));
+    }
+
+    public @Nullable String findRegistryUrl() {
+        return registry == null ? null : registry.url();
+    }
+
+    public Decoding replaceRegistry(@Nullable SchemaRegistry newRegistry) {
+        return new Decoding(legacyRules, formerSchemas, newRegistry);
+    }
 
     /** The schema of the records at which their partition's watermark is below {@code untilWatermark}. */
     public record FormerSchema(String schema, long untilWatermark) {
@@ -27,6 +47,7 @@ public record Decoding(boolean legacyRules, List<FormerSchema> formerSchemas) {
                         .map(former -> former.untilWatermark() == FormerSchema.NEXT_SWITCH
                                 ? new FormerSchema(former.schema(), watermark)
                                 : former)
-                        .toList());
+                        .toList(),
+                registry);
     }
 }

@@ -141,6 +141,7 @@ public final class JobFileParser {
                 "topic",
                 "format",
                 "schema",
+                "schema_registry",
                 "event_time",
                 "max_out_of_orderness",
                 "max_clock_skew",
@@ -167,7 +168,9 @@ public final class JobFileParser {
                 source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST),
                 source.readDurationMs("retry_timeout", JobSpec.Source.DEFAULT_RETRY_TIMEOUT_MS),
                 source.readDurationMs("reconnect_timeout", JobSpec.Source.DEFAULT_RECONNECT_TIMEOUT_MS),
-                Decoding.CURRENT);
+                Decoding.createDecoding(source.findField("schema_registry")
+                        .map(YamlField::readText)
+                        .orElse(null)));
     }
 
     private static String readSchema(YamlField field, Path jobFile) {

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -126,6 +127,11 @@ public record JobSpec(
                 exceptionsTopic,
                 outputRetentions,
                 replicas);
+    }
+
+    public JobSpec replaceRegistry(@Nullable SchemaRegistry registry) {
+        return replaceSource(
+                source.replaceSchema(source.schema(), source.decoding().replaceRegistry(registry)));
     }
 
     public enum Format {

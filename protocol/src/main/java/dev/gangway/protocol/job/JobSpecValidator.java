@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,6 +74,11 @@ public final class JobSpecValidator {
         requireValue(source.mode(), "source.mode");
         if (requireValue(source.format(), "source.format") == JobSpec.Format.AVRO) {
             schema = parseRecordSchema(source.schema());
+        }
+        SchemaRegistry registry = source.decoding().registry();
+        if (registry != null) {
+            checkRule(SchemaRegistry.isValidUrl(registry.url()), "source.schema_registry", SchemaRegistry.URL_RULE);
+            checkRule(schema != null, "source.schema_registry", "requires source.format=avro");
         }
         Schema timeSchema =
                 source.eventTimeField() == null ? null : findFieldSchema("source.event_time", source.eventTimeField());

@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 
 /** The production coordinators, log nodes and workers, each on a simulated host that has the node's id as its name. */
 public final class SimulatedCluster {
+    public final SimulatedSchemaRegistry schemaRegistry = new SimulatedSchemaRegistry();
+
     private static final int NODE_PORT = 1;
     private static final int KAFKA_PORT = 2;
 
@@ -97,7 +99,8 @@ public final class SimulatedCluster {
         Environment environment = process.createEnvironment();
         var config = new CoordinatorConfig(
                 nodeId, coordinatorAddresses, shape.epochIntervalMs(), shape.replicaRebuildDelayMs());
-        var coordinator = new Coordinator(config, environment, consensus.createReplica(process, environment.loop()));
+        var coordinator = new Coordinator(
+                config, environment, consensus.createReplica(process, environment.loop()), schemaRegistry);
         coordinator.start();
         adminEndpoints.put(
                 nodeId, new Endpoint<>(simulator, process, environment.loop(), coordinator.getAdminService()));

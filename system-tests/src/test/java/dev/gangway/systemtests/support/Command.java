@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 
@@ -20,6 +22,9 @@ public final class Command implements AutoCloseable {
     public static final String PASSING_VERDICT_PATTERN = "verdict: (EXACT|LATE_EXPLAINED)";
     /** On few cores, the optimizing compilers of short-lived JVMs cost more than they gain. */
     public static final String JVM_OPTION = "-XX:TieredStopAtLevel=1";
+
+    /** Further variables of each process. A test class that adds some removes them again. */
+    public static final Map<String, String> ENVIRONMENT = new ConcurrentHashMap<>();
 
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
@@ -48,6 +53,7 @@ public final class Command implements AutoCloseable {
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile());
         builder.environment().put("GANGWAY_JAVA_OPTIONS", JVM_OPTION);
+        builder.environment().putAll(ENVIRONMENT);
         process = builder.start();
         process.getOutputStream().close();
     }

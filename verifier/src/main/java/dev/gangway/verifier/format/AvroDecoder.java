@@ -29,11 +29,13 @@ final class AvroDecoder extends RecordDecoder {
 
     private record Field(Schema schema, int keyIndex, int numberIndex, byte @Nullable [] defaultDatum) {}
 
+    final Schema recordSchema;
     private final Field[] fields;
     private final byte[] buffer = new byte[MAX_KEY_BYTES];
 
     AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames) {
         super(keyNames, numberNames);
+        recordSchema = schema;
         fields = schema.getFields().stream()
                 .map(field -> new Field(
                         field.schema(),

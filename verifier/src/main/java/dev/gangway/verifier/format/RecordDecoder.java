@@ -21,6 +21,7 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
     private final long[] numbers;
     private final boolean[] hasNumber;
     private boolean isWellFormed;
+    private @Nullable SchemaResolver resolver;
 
     RecordDecoder(List<String> keyFields, List<String> numberFields) {
         this.keyFields = keyFields.stream().distinct().toList();
@@ -30,6 +31,14 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
         hasNumber = new boolean[numberFields.size()];
     }
 
+    /** Makes an Avro decoder read values that begin with a schema id, unless {@code registry} is null. */
+    public final RecordDecoder attachRegistry(@Nullable RegistrySchemas registry, List<String> requiredFields) {
+        if (registry != null && this instanceof AvroDecoder avro) {
+            resolver = new SchemaResolver(registry, avro.recordSchema, requiredFields);
+        }
+        return this;
+    }
+
     /** Returns whether {@code value} is well-formed and has every field. */
     public final boolean decodeValue(byte @Nullable [] value) {
         for (KeyHash key : keys) {
@@ -37,7 +46,7 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
         }
         Arrays.fill(hasNumber, false);
         try {
-            isWellFormed = value != null && readFields(value);
+            isWellFormed = value != null && readFields(resolver == null ? value : resolver.resolveValue(value));
         } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException e) {
             isWellFormed = false;
         }

@@ -2,9 +2,12 @@ package dev.gangway.verifier.job;
 
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.format.RegistrySchemas;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
      * @param schema null for JSON
      * @param eventTimeField null if the event time is the append time
      * @param startFromMs the first effective time whose rows are emitted, {@link #EARLIEST} or {@link #LATEST}
+     * @param registry null if the values have no schema id
      */
     public record Source(
             String topic,
@@ -29,9 +33,34 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
             long producerTimeoutMs,
             long failoverTimeoutMs,
             boolean isBackfill,
-            long startFromMs) {
+            long startFromMs,
+            @Nullable RegistrySchemas registry) {
         public static final long EARLIEST = Long.MIN_VALUE;
         public static final long LATEST = Long.MAX_VALUE;
+
+        /** A source without a registry. */
+        public Source(
+                String topic,
+                @Nullable Schema schema,
+                @Nullable String eventTimeField,
+                long maxOutOfOrdernessMs,
+                long maxClockSkewMs,
+                long producerTimeoutMs,
+                long failoverTimeoutMs,
+                boolean isBackfill,
+                long startFromMs) {
+            this(
+                    topic,
+                    schema,
+                    eventTimeField,
+                    maxOutOfOrdernessMs,
+                    maxClockSkewMs,
+                    producerTimeoutMs,
+                    failoverTimeoutMs,
+                    isBackfill,
+                    startFromMs,
+                    null);
+        }
     }
 
     public record Deduplicate(
@@ -93,9 +122,21 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
     /** Returns a decoder of the input or of a row topic, for reading the time of its records. */
     public RecordDecoder createTimeDecoder(String topic) {
         Window window = findWindow(topic);
-        return window == null
+        RecordDecoder decoder = window == null
                 ? Decoders.createEventDecoder(source.schema(), List.of(), source.eventTimeField())
                 : Decoders.createCountDecoder(source.schema(), window.keyField(), window.countFields());
+        return attachRegistry(decoder, topic);
+    }
+
+    /** Makes {@code decoder} resolve the schema ids of the input or of a row topic, if the job has a registry. */
+    public RecordDecoder attachRegistry(RecordDecoder decoder, String topic) {
+        Stream<@Nullable String> requiredFields =
+                Stream.of(source.eventTimeField(), deduplicate == null ? null : deduplicate.keyField());
+        return decoder.attachRegistry(
+                source.registry(),
+                findWindow(topic) == null
+                        ? requiredFields.filter(Objects::nonNull).toList()
+                        : List.of());
     }
 
     /** Returns the unique topic, if any, and then the count topics. */

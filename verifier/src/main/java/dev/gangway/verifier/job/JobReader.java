@@ -2,6 +2,7 @@ package dev.gangway.verifier.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +50,10 @@ public final class JobReader {
                 parseStartFrom(
                         startFrom != null
                                 ? startFrom
-                                : source.path("start_from").asText("earliest")));
+                                : source.path("start_from").asText("earliest")),
+                source.hasNonNull("schema_registry")
+                        ? new RegistrySchemas(source.get("schema_registry").asText())
+                        : null);
     }
 
     private static long parseStartFrom(String text) {

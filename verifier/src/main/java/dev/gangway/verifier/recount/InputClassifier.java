@@ -60,6 +60,7 @@ final class InputClassifier {
             keyFields.add(deduplicate.keyField());
         }
         decoder = Decoders.createEventDecoder(source.schema(), keyFields, source.eventTimeField());
+        job.attachRegistry(decoder, source.topic());
         eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
         windowKeys = job.windows().stream()
                 .map(window -> decoder.getKey(window.keyField()))

@@ -34,6 +34,7 @@ final class RowParser {
             decoder = Decoders.createCountDecoder(source.schema(), keyField, window.countFields());
             outbox = exchanges.countRows().get(job.windows().indexOf(window)).createOutbox();
         }
+        job.attachRegistry(decoder, topic);
         isCountTopic = window != null;
         isBinaryKey = Decoders.isBinaryKey(source.schema(), keyField);
         key = decoder.getKey(keyField);

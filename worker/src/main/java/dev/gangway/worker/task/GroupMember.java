@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.runtime.Address;
 import dev.gangway.shuffle.Shuffle;
 import dev.gangway.shuffle.ShuffleConfig;
@@ -130,6 +131,17 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         } else if (state == State.RUNNING) {
             reports.accept(epochs.prepareEpoch(request));
         }
+    }
+
+    public void addWriterSchemas(List<WriterSchema> entries) {
+        if (state == State.RUNNING) {
+            source.addWriterSchemas(entries);
+        }
+    }
+
+    @Override
+    public void requestSchemas(int[] schemaIds, long appendTimeMs) {
+        reports.accept(new NodeMessage.NeedSchemas(deployment.attempt(), schemaIds, appendTimeMs));
     }
 
     /** Stops all tasks. The replicas keep their uncommitted changes until the next attempt undoes them. */

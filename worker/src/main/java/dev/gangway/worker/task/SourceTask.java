@@ -3,12 +3,14 @@ package dev.gangway.worker.task;
 import dev.gangway.operators.event.EventRouter;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
+import dev.gangway.operators.source.UnknownSchemasException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.worker.log.LogClient;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
@@ -37,6 +39,8 @@ final class SourceTask {
     /** A restart replays at most this many epochs more, and a commit record is this many times smaller. */
     private static final int CHECKPOINT_INTERVAL_EPOCHS = 2;
 
+    private static final long SCHEMA_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final TaskContext context;
     private final BarrierStopwatch stopwatch;
     private final Deployment deployment;
@@ -49,6 +53,9 @@ final class SourceTask {
     /** The responses that are not fully decoded, oldest first; at most one per shard. */
     private final ArrayDeque<PendingInput> pendingInputs = new ArrayDeque<>();
 
+    /** The responses whose next batch has a schema id that the operator does not know. */
+    private final List<PendingInput> blockedInputs = new ArrayList<>();
+
     private final SourcePacer pacer;
     private final int decodeSliceBytes;
     private final BarrierPacer barriers;
@@ -59,6 +66,7 @@ final class SourceTask {
     private long backpressureNs;
     private boolean backpressured;
     private boolean closed;
+    private boolean schemaRetryScheduled;
 
     private record PendingInput(ShardFetcher fetcher, FetchedInput input) {}
 
@@ -155,6 +163,28 @@ final class SourceTask {
         return pending != null;
     }
 
+    /** Also retries the blocked inputs, which request the schemas that they still lack. */
+    void addWriterSchemas(List<WriterSchema> entries) {
+        operator.addWriterSchemas(entries);
+        pendingInputs.addAll(blockedInputs);
+        blockedInputs.clear();
+        context.scheduleDecoding();
+    }
+
+    private void blockInput(PendingInput input, UnknownSchemasException cause) {
+        blockedInputs.add(input);
+        context.requestSchemas(cause.getSchemaIds(), cause.getAppendTimeMs());
+        if (!schemaRetryScheduled) {
+            schemaRetryScheduled = true;
+            context.getServices().loop().scheduleTask(SCHEMA_RETRY_NS, () -> {
+                schemaRetryScheduled = false;
+                if (!closed) {
+                    addWriterSchemas(List.of());
+                }
+            });
+        }
+    }
+
     /** Whether the source cannot pass {@code watermark}, although the log serves the partitions that have not. */
     boolean awaitsInput(long watermark) {
         long minProgressNs = context.getServices().loop().getNanoTime()
@@ -162,6 +192,7 @@ final class SourceTask {
                 - TimeUnit.MILLISECONDS.toNanos(barriers.getIntervalMs());
         return getSentWatermark() <= watermark
                 && (barriers.isAtEnd()
+                        || !blockedInputs.isEmpty()
                         || (!backpressured
                                 && startCommitted
                                 && fetchers.stream()
@@ -196,6 +227,8 @@ final class SourceTask {
     void close() {
         closed = true;
         log.cancelRequests(this);
+        pendingInputs.addAll(blockedInputs);
+        blockedInputs.clear();
         pendingInputs.forEach(pending -> pending.input().release());
         pendingInputs.clear();
     }
@@ -354,12 +387,20 @@ final class SourceTask {
             }
         }
 
-        /** Returns true if more of {@code input} remains, and otherwise releases it. A record may end the attempt. */
+        /** Returns true if more of {@code input} can be decoded now, and releases it at its end. A record may end the attempt. */
         boolean decodeSlice(FetchedInput input) {
             progressNs = context.getServices().loop().getNanoTime();
-            if (!input.decodeSlice(decodeSliceBytes) && !closed) {
-                sendBarrier();
-                return true;
+            try {
+                if (!input.decodeSlice(decodeSliceBytes) && !closed) {
+                    sendBarrier();
+                    return true;
+                }
+            } catch (UnknownSchemasException e) {
+                if (!closed) {
+                    blockInput(new PendingInput(this, input), e);
+                    sendBarrier();
+                    return false;
+                }
             }
             input.release();
             for (LogResponse.InputPartition description : input.getDescriptions()) {

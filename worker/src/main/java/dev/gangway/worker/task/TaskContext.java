@@ -36,6 +36,9 @@ interface TaskContext {
     /** Asks the coordinator to end the job's idle period. */
     void reportInputArrived();
 
+    /** Asks the coordinator for the schemas of a batch. */
+    void requestSchemas(int[] schemaIds, long appendTimeMs);
+
     /** Ends the attempt because a restart could not succeed either. */
     void failPermanently(String reason);
 

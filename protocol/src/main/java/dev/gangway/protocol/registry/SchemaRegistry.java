@@ -1,0 +1,62 @@
+package dev.gangway.protocol.registry;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's schema registry, and the answers that the coordinators have stored for the job.
+ *
+ * @param writerSchemas in id order
+ * @param outputIdsByStageId the schema id of each window stage's rows
+ */
+public record SchemaRegistry(String url, List<WriterSchema> writerSchemas, Map<Integer, Integer> outputIdsByStageId) {
+    private static final Pattern URL =
+            Pattern.compile("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:.]+])(:[0-9]{1,5})?(/[A-Za-z0-9._~:-]+)*");
+    public static final String URL_RULE =
+            "expected an http or https URL without credentials or a query, such as https://registry.example:8081";
+
+    public SchemaRegistry {
+        writerSchemas = writerSchemas == null ? List.of() : writerSchemas;
+        outputIdsByStageId = outputIdsByStageId == null ? Map.of() : new TreeMap<>(outputIdsByStageId);
+    }
+
+    /** A registry with no stored answers. */
+    public SchemaRegistry(String url) {
+        this(normalizeUrl(url), List.of(), Map.of());
+    }
+
+    public static String normalizeUrl(String url) {
+        return url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+    }
+
+    public static boolean isValidUrl(@Nullable String url) {
+        return url != null && url.length() <= 512 && URL.matcher(url).matches();
+    }
+
+    /** The subject of a topic's values under Confluent's default naming strategy. */
+    public static String buildSubject(String topic) {
+        return topic + "-value";
+    }
+
+    public @Nullable WriterSchema findWriterSchema(int id) {
+        return writerSchemas.stream()
+                .filter(entry -> entry.id() == id)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Adds or replaces {@code entries} and {@code outputIds}, and removes {@code removedIds}. */
+    public SchemaRegistry mergeAnswers(
+            List<WriterSchema> entries, List<Integer> removedIds, Map<Integer, Integer> outputIds) {
+        Map<Integer, WriterSchema> entriesById = new TreeMap<>();
+        writerSchemas.forEach(entry -> entriesById.put(entry.id(), entry));
+        removedIds.forEach(entriesById::remove);
+        entries.forEach(entry -> entriesById.put(entry.id(), entry));
+        Map<Integer, Integer> mergedOutputIds = new TreeMap<>(outputIdsByStageId);
+        mergedOutputIds.putAll(outputIds);
+        return new SchemaRegistry(url, List.copyOf(entriesById.values()), mergedOutputIds);
+    }
+}

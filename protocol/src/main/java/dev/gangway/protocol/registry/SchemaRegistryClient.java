@@ -1,0 +1,201 @@
+package dev.gangway.protocol.registry;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The REST API of Confluent Schema Registry. TLS follows the JVM's {@code javax.net.ssl} properties.
+ *
+ * <p>Each line of the credentials file is a registry's URL, a space and {@code user:password}. So a job file contains no
+ * secret, and cannot direct one to another server. The file is read for each request.
+ */
+public final class SchemaRegistryClient implements SchemaRegistryService {
+    public static final String CREDENTIALS_VARIABLE = "GANGWAY_SCHEMA_REGISTRY_CREDENTIALS";
+
+    private static final String CONTENT_TYPE = "application/vnd.schemaregistry.v1+json";
+    private static final int SUBJECT_NOT_FOUND = 40401;
+    private static final int SCHEMA_NOT_FOUND = 40403;
+    private static final int MAX_REFERENCE_COUNT = 256;
+    private static final int THREAD_COUNT = 8;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final ObjectMapper mapper = new ObjectMapper();
+    private final @Nullable String credentialsFile;
+    private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT, task -> {
+        Thread thread = new Thread(task, "schema-registry");
+        thread.setDaemon(true);
+        return thread;
+    });
+    private @Nullable HttpClient client;
+
+    public SchemaRegistryClient() {
+        this(System.getenv(CREDENTIALS_VARIABLE));
+    }
+
+    public SchemaRegistryClient(@Nullable String credentialsFile) {
+        this.credentialsFile = credentialsFile;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
+        return submitCall(url, () -> {
+            JsonNode answer = sendRequest(url, "/schemas/ids/" + id, null, SCHEMA_NOT_FOUND);
+            return answer == null ? Optional.empty() : Optional.of(resolveReferences(url, answer));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
+        return submitCall(url, () -> {
+            String body = mapper.createObjectNode().put("schema", schema).toString();
+            // The lookup needs no write permission, so an operator can register the schema in advance.
+            JsonNode answer = sendRequest(url, buildPath(subject), body, SUBJECT_NOT_FOUND, SCHEMA_NOT_FOUND);
+            if (answer == null) {
+                answer = requireNonNull(sendRequest(url, buildPath(subject) + "/versions", body));
+            }
+            if (!answer.path("id").isInt()) {
+                throw new IOException("the answer for subject=" + subject + " has no id");
+            }
+            return answer.get("id").intValue();
+        });
+    }
+
+    private static String buildPath(String subject) {
+        return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+    }
+
+    private <T> CompletableFuture<T> submitCall(String url, Callable<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            try {
+                result.complete(call.call());
+            } catch (Exception e) {
+                Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
+                String detail = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+                result.completeExceptionally(new IOException("schema registry " + url + ": " + detail));
+            }
+        });
+        return result;
+    }
+
+    private String resolveReferences(String url, JsonNode answer) throws Exception {
+        if (!answer.path("schemaType").asText("AVRO").equals("AVRO")) {
+            return WriterSchema.NOT_AVRO;
+        }
+        List<String> texts = new ArrayList<>();
+        collectTexts(url, answer, new HashSet<>(), texts);
+        try {
+            Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+            texts.subList(0, texts.size() - 1).forEach(parser::parse);
+            return parser.parse(texts.get(texts.size() - 1)).toString();
+        } catch (RuntimeException e) {
+            return WriterSchema.NOT_AVRO;
+        }
+    }
+
+    /** Adds each schema to {@code texts} after those that it refers to. */
+    private void collectTexts(String url, JsonNode answer, Set<String> names, List<String> texts) throws Exception {
+        if (!answer.path("schema").isTextual() || names.size() > MAX_REFERENCE_COUNT) {
+            throw new IOException("the answer has no schema, or more than " + MAX_REFERENCE_COUNT + " references");
+        }
+        for (JsonNode reference : answer.path("references")) {
+            if (names.add(reference.path("name").asText())) {
+                String path = buildPath(reference.path("subject").asText()) + "/versions/"
+                        + reference.path("version").asInt() + "?deleted=true";
+                collectTexts(url, requireNonNull(sendRequest(url, path, null)), names, texts);
+            }
+        }
+        texts.add(answer.get("schema").textValue());
+    }
+
+    /** Returns null for status 404 with one of {@code notFoundCodes}. A proxy's 404 has none, and is a failure. */
+    private @Nullable JsonNode sendRequest(String url, String path, @Nullable String body, int... notFoundCodes)
+            throws Exception {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url + path)).timeout(TIMEOUT).header("Accept", CONTENT_TYPE);
+        if (body != null) {
+            request.header("Content-Type", CONTENT_TYPE).POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        readUserInfo(url)
+                .ifPresent(userInfo -> request.header(
+                        "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8))));
+        // The request's own timeout ends with the headers.
+        HttpResponse<byte[]> response = getClient()
+                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+                .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        JsonNode answer = parseAnswer(response.body());
+        int status = response.statusCode();
+        int errorCode = answer.path("error_code").asInt();
+        if (status == 200) {
+            return answer;
+        } else if (status == 404 && Arrays.stream(notFoundCodes).anyMatch(code -> code == errorCode)) {
+            return null;
+        }
+        // The server's own message may repeat the credentials.
+        String advice =
+                switch (status) {
+                    case 401, 403 -> "; check the file that " + CREDENTIALS_VARIABLE + " names";
+                    case 409 -> "; the schema is incompatible with the subject's earlier versions";
+                    default -> "";
+                };
+        throw new IOException(path + " answered status=" + status + " error_code=" + errorCode + advice);
+    }
+
+    private JsonNode parseAnswer(byte[] body) {
+        try {
+            return mapper.readTree(body);
+        } catch (IOException e) {
+            return mapper.missingNode();
+        }
+    }
+
+    private Optional<String> readUserInfo(String url) throws IOException {
+        return credentialsFile == null
+                ? Optional.empty()
+                : Files.readAllLines(Path.of(credentialsFile)).stream()
+                        .map(line -> line.strip().split("\\s+", 2))
+                        .filter(fields -> fields.length == 2
+                                && SchemaRegistry.normalizeUrl(fields[0]).equals(url))
+                        .map(fields -> fields[1])
+                        .findFirst();
+    }
+
+    /** A process that uses no registry does not pay for the client's threads and trust store. */
+    private synchronized HttpClient getClient() {
+        if (client == null) {
+            client = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .connectTimeout(TIMEOUT)
+                    .build();
+        }
+        return client;
+    }
+}

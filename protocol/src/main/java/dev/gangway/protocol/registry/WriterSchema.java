@@ -1,0 +1,22 @@
+package dev.gangway.protocol.registry;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job has recorded about one schema id. A new entry for the id never contradicts an older one, so every reading
+ * of a record gives the same result.
+ *
+ * @param missingThroughMs the id does not exist for the records with an append time up to this one. A registry may
+ *     assign the id later
+ * @param schema the text of the Avro schema, with its references resolved; null if the id has not been found. {@link
+ *     #NOT_AVRO} if it names anything else
+ */
+public record WriterSchema(
+        int id, long missingThroughMs, @Nullable String schema) {
+    public static final String NOT_AVRO = "";
+
+    /** Whether this entry decides how a record with {@code appendTimeMs} is read. */
+    public boolean coversRecord(long appendTimeMs) {
+        return schema != null || appendTimeMs <= missingThroughMs;
+    }
+}

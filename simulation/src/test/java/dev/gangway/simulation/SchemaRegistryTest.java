@@ -1,0 +1,219 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.format.ByteReader;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.protocol.registry.SchemaRegistry;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.avro.SchemaBuilder;
+import org.junit.jupiter.api.Test;
+
+/** Producers of several schema versions, and a registry that fails or answers differently later. */
+class SchemaRegistryTest {
+    private static final String VERSION_1 = createSchema("id", "card", "time");
+    private static final String VERSION_2 = createSchema("time", "terminal", "card", "id");
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+    private final SimulatedSchemaRegistry registry = base.cluster.schemaRegistry;
+    private final List<Long> sentIds = new ArrayList<>();
+
+    private static String createSchema(String... names) {
+        var fields = SchemaBuilder.record("Event").fields();
+        for (String name : names) {
+            fields = name.equals("terminal")
+                    ? fields.name(name).type().longType().longDefault(0)
+                    : fields.requiredLong(name);
+        }
+        return fields.endRecord().toString();
+    }
+
+    private static JobSpec createJob(String schema, JobSpec.Window... windows) {
+        return CountingFixture.createJob("job", schema, JobSpec.Mode.LIVE, JobSpec.Source.EARLIEST, windows)
+                .replaceRegistry(new SchemaRegistry("http://registry"));
+    }
+
+    private void submitJob() {
+        fixture.submitJob(createJob(VERSION_1, CountingFixture.createWindow("card", "cards")));
+    }
+
+    /** Every event has its own card. Returns its id. */
+    private long sendEvent(int schemaId, String schema) {
+        long id = sentIds.size();
+        sentIds.add(id);
+        ByteWriter datum = new ByteWriter(32);
+        AvroSchemas.parseSchema(schema)
+                .getFields()
+                .forEach(field -> datum.writeZigzag(
+                        switch (field.name()) {
+                            case "time" -> fixture.getTimeMs();
+                            case "terminal" -> id + 1_000;
+                            default -> id;
+                        }));
+        fixture.appendValue((int) id % 2, SchemaPrefix.addPrefix(schemaId, datum.toByteArray()));
+        return id;
+    }
+
+    private void sendEvent(String schema) {
+        sendEvent(registry.addSchema(schema), schema);
+    }
+
+    private List<Long> readField(String topic, String field) {
+        return fixture.readValues(topic).stream()
+                .map(value -> {
+                    String schema = registry.getSchema(SchemaPrefix.readId(value, 0, value.length));
+                    ByteReader datum =
+                            new ByteReader().wrapArray(value, SchemaPrefix.BYTES, value.length - SchemaPrefix.BYTES);
+                    for (int index = AvroSchemas.parseSchema(schema)
+                                    .getField(field)
+                                    .pos();
+                            index > 0;
+                            index--) {
+                        datum.readZigzag();
+                    }
+                    return datum.readZigzag();
+                })
+                .sorted()
+                .toList();
+    }
+
+    private void assertEachEventCountedOnce() {
+        assertThat(fixture.readRows("job-exceptions")).allMatch(row -> row.contains("field terminal: missing"));
+        assertThat(readField("job-unique", "id")).isEqualTo(sentIds);
+        assertThat(readField("cards", "card")).isEqualTo(sentIds);
+        assertThat(readField("cards", "count_4s")).containsOnly(1L);
+    }
+
+    private void restartNodes() {
+        List<SimulatedHost> hosts = new ArrayList<>(base.cluster.getCoordinators());
+        hosts.addAll(base.cluster.getWorkers());
+        hosts.forEach(SimulatedHost::killProcess);
+        hosts.forEach(SimulatedHost::restartProcess);
+    }
+
+    @Test
+    void unreachableRegistryOnlyDelaysResults() {
+        submitJob();
+        sendEvent(VERSION_1);
+        base.runForSeconds(2);
+        registry.setReachable(false);
+        long outageMs = fixture.getTimeMs();
+        fixture.startSending(() -> sendEvent(sentIds.size() % 3 == 0 ? VERSION_2 : VERSION_1));
+        base.runForSeconds(25);
+
+        JobStatus status = base.getJob("job");
+        assertThat(status.reason()).contains("schema registry http://registry: unreachable");
+        assertThat(status.committedWatermark()).isLessThan(outageMs + 100);
+        assertThat(status.restartCount()).isZero();
+        registry.setReachable(true);
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+        assertThat(base.getJob("job").reason()).isEmpty();
+    }
+
+    @Test
+    void jobStartsWhenItsOutputSchemaIsRegistered() {
+        registry.setReachable(false);
+        fixture.startSending(() -> sendEvent(VERSION_1));
+        base.simulator.scheduleAction(Duration.ofSeconds(15), () -> registry.setReachable(true));
+        submitJob();
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+    }
+
+    @Test
+    void replayNeedsNoRegistry() {
+        submitJob();
+        fixture.startSending(() -> sendEvent(sentIds.size() % 3 == 0 ? VERSION_2 : VERSION_1));
+        base.runForSeconds(2);
+        registry.setReachable(false);
+        restartNodes();
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+    }
+
+    /** The registry assigns the id after a record has used it. */
+    @Test
+    void missingIdStaysMissingOnlyForItsRecords() {
+        submitJob();
+        sendEvent(VERSION_1);
+        int nextId = registry.addSchema(VERSION_1) + 1;
+        long malformedId = sendEvent(nextId, VERSION_2);
+        fixture.stopSending("job");
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("schema id " + nextId + " does not exist");
+        base.runForSeconds(2);
+
+        assertThat(registry.addSchema(VERSION_2)).isEqualTo(nextId);
+        sendEvent(VERSION_2);
+        restartNodes();
+        base.runForSeconds(5);
+        fixture.updateJob(createJob(
+                VERSION_1, CountingFixture.createWindow("card", "cards"), CountingFixture.createWindow("id", "ids")));
+        sendEvent(VERSION_2);
+        fixture.stopSending("job");
+
+        sentIds.remove(malformedId);
+        assertThat(readField("cards", "card")).isEqualTo(sentIds);
+        assertThat(readField("ids", "id"))
+                .endsWith(sentIds.get(sentIds.size() - 1))
+                .doesNotContain(malformedId);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(1);
+    }
+
+    @Test
+    void idThatAppearsWithinASecondIsNotMissing() {
+        submitJob();
+        int id = registry.addSchema(VERSION_1) + 1;
+        sendEvent(id, VERSION_2);
+        base.simulator.runFor(Duration.ofMillis(600));
+        assertThat(registry.addSchema(VERSION_2)).isEqualTo(id);
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+    }
+
+    @Test
+    void updateReadsANewFieldOfTheWriters() {
+        submitJob();
+        fixture.startSending(() -> sendEvent(VERSION_2));
+        base.runForSeconds(2);
+        JobSpec update = createJob(
+                VERSION_2,
+                CountingFixture.createWindow("card", "cards"),
+                CountingFixture.createWindow("terminal", "terminals"));
+        assertThat(fixture.planUpdate(update)).contains("replace source.schema");
+        fixture.updateJob(update);
+        long firstId = sentIds.size();
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        assertEachEventCountedOnce();
+        assertThat(readField("terminals", "terminal"))
+                .doesNotHaveDuplicates()
+                .containsAll(sentIds.stream()
+                        .filter(id -> id >= firstId)
+                        .map(id -> id + 1_000)
+                        .toList());
+        assertThat(base.readRefusal((service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(
+                        requestId,
+                        createJob(VERSION_2.replace("\"card\",\"type\":\"long\"", "\"card\",\"type\":\"string\""))))))
+                .contains("the type of field card cannot be updated");
+    }
+}

@@ -1,0 +1,46 @@
+package dev.gangway.simulation.cluster;
+
+import dev.gangway.protocol.registry.SchemaRegistryService;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A schema registry in memory, which assigns ids from 1. */
+public final class SimulatedSchemaRegistry implements SchemaRegistryService {
+    private final List<String> schemas = new ArrayList<>();
+    private boolean reachable = true;
+
+    public void setReachable(boolean reachable) {
+        this.reachable = reachable;
+    }
+
+    public int addSchema(String schema) {
+        if (!schemas.contains(schema)) {
+            schemas.add(schema);
+        }
+        return schemas.indexOf(schema) + 1;
+    }
+
+    public String getSchema(int id) {
+        return schemas.get(id - 1);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> fetchSchema(String url, int id) {
+        return createAnswer(url, () -> id >= 1 && id <= schemas.size() ? Optional.of(getSchema(id)) : Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<Integer> registerSchema(String url, String subject, String schema) {
+        return createAnswer(url, () -> addSchema(schema));
+    }
+
+    private <T> CompletableFuture<T> createAnswer(String url, Supplier<T> answer) {
+        return reachable
+                ? CompletableFuture.completedFuture(answer.get())
+                : CompletableFuture.failedFuture(new IOException("schema registry " + url + ": unreachable"));
+    }
+}

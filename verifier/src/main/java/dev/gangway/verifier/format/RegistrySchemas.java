@@ -1,0 +1,88 @@
+package dev.gangway.verifier.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+
+/** The schemas of a Confluent Schema Registry, fetched independently of the engine. Thread-safe. */
+public final class RegistrySchemas {
+    private static final int SCHEMA_NOT_FOUND = 40403;
+
+    private final String url;
+    private final HttpClient client = HttpClient.newHttpClient();
+    private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
+
+    public RegistrySchemas(String url) {
+        this.url = url.replaceFirst("/$", "");
+    }
+
+    /** Empty if {@code id} names no Avro schema. Throws {@link UncheckedIOException} if the registry does not answer. */
+    Optional<Schema> findSchema(int id) {
+        return schemasById.computeIfAbsent(id, unused -> {
+            try {
+                JsonNode entry = fetchJson("/schemas/ids/" + id);
+                return entry.has("schema")
+                                && entry.path("schemaType").asText("AVRO").equals("AVRO")
+                        ? Optional.of(parseEntry(
+                                entry,
+                                new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false),
+                                new HashSet<>()))
+                        : Optional.empty();
+            } catch (IOException | InterruptedException e) {
+                throw new UncheckedIOException(new IOException("schema registry " + url + ": " + e, e));
+            }
+        });
+    }
+
+    private Schema parseEntry(JsonNode entry, Schema.Parser parser, Set<String> parsedNames)
+            throws IOException, InterruptedException {
+        for (JsonNode reference : entry.path("references")) {
+            if (parsedNames.add(reference.get("name").asText())) {
+                String path = "/subjects/%s/versions/%s?deleted=true"
+                        .formatted(reference.get("subject").asText(), reference.get("version"));
+                parseEntry(fetchJson(path), parser, parsedNames);
+            }
+        }
+        return parser.parse(entry.path("schema").asText());
+    }
+
+    private JsonNode fetchJson(String path) throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url + path)).timeout(Duration.ofSeconds(30));
+        String credentialsFile = System.getenv("GANGWAY_SCHEMA_REGISTRY_CREDENTIALS");
+        for (String line : credentialsFile == null ? List.<String>of() : Files.readAllLines(Path.of(credentialsFile))) {
+            String[] fields = line.strip().split("/?\\s+", 2);
+            if (fields.length == 2 && fields[0].equals(url)) {
+                request.setHeader(
+                        "Authorization", "Basic " + Base64.getEncoder().encodeToString(fields[1].getBytes(UTF_8)));
+            }
+        }
+        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        if (response.statusCode() == 200 || response.statusCode() == 404) {
+            JsonNode body = new ObjectMapper().readTree(response.body());
+            if (response.statusCode() == 200 || body.path("error_code").asInt() == SCHEMA_NOT_FOUND) {
+                return body;
+            }
+        }
+        throw new IOException(path + " answered status=" + response.statusCode());
+    }
+}
