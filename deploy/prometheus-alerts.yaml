@@ -115,3 +115,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.node }} is off by {{ $value | humanizeDuration }}."
+      - alert: GangwayCertificateExpiring
+        expr: gangway_certificate_expiry_timestamp_seconds - time() < 14 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} certificate that {{ $labels.node }} has loaded expires in {{ $value | humanizeDuration }}. Renew it and restart the node."

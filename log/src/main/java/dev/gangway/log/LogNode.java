@@ -7,6 +7,7 @@ import dev.gangway.runtime.Disk;
 import dev.gangway.runtime.Environment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of the replicated log. docs/log.md describes its protocol and formats.
@@ -31,6 +32,11 @@ public final class LogNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
+    }
+
+    /** Null if every replica on this node is in service. */
+    public @Nullable String findReadinessFailure() {
+        return service.findReadinessFailure();
     }
 
     public PartitionService getPartitionService() {

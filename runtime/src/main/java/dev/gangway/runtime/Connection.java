@@ -19,8 +19,10 @@ public interface Connection {
     /** Idempotent. The listener receives no further callback, not even {@code onClose}. */
     void close();
 
-    /** Whether the peer's certificate grants {@code role}. Always true without TLS. */
-    boolean hasRole(Role role);
+    /** Valid for an accepted connection, and for an outgoing one once it is open. */
+    default PeerIdentity getPeerIdentity() {
+        return PeerIdentity.WITHOUT_TLS;
+    }
 
     /** Receives the events of one connection. */
     interface Listener {

@@ -26,7 +26,7 @@ public interface Network {
      */
     void listen(Address address, Function<Connection, Connection.Listener> acceptor);
 
-    /** Like {@link #listen}, but accepts a certificate of any role. The caller checks {@link Connection#hasRole}. */
+    /** Like {@link #listen}, but accepts a certificate of any role. The caller checks {@link Connection#getPeerIdentity}. */
     default void listenForClients(Address address, Function<Connection, Connection.Listener> acceptor) {
         listen(address, acceptor);
     }

@@ -5,6 +5,8 @@ public enum Role {
     PRODUCE,
     CONSUME,
     ADMIN,
+    /** Only what every role permits: reading metadata, status and metrics. */
+    MONITOR,
     /** A node of the cluster. Required on every internal port. */
     NODE
 }

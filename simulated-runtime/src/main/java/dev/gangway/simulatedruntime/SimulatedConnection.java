@@ -3,7 +3,6 @@ package dev.gangway.simulatedruntime;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Network;
-import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -84,11 +83,6 @@ final class SimulatedConnection implements Connection {
         if (process.getHost().isPoweredOn()) {
             enqueueSegment(null);
         }
-    }
-
-    @Override
-    public boolean hasRole(Role role) {
-        return true;
     }
 
     boolean isOpen() {

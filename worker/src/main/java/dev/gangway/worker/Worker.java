@@ -83,6 +83,11 @@ public final class Worker implements CoordinatorSession.Listener {
                 }));
     }
 
+    /** Null if the worker can be given tasks. Call on the control loop. */
+    public @Nullable String findReadinessFailure() {
+        return session.isRegistered() ? null : "the worker is not registered with the active coordinator";
+    }
+
     @Override
     public void onConnect() {
         List<Long> attempts =

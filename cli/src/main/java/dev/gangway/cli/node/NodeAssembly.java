@@ -25,6 +25,7 @@ import dev.gangway.worker.WorkerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,10 +50,13 @@ public final class NodeAssembly {
      */
     private static final long MAX_LOG_CACHE_BYTES = 256 << 20;
 
+    private static final Duration HEALTH_LOOP_TIMEOUT = Duration.ofSeconds(2);
+
     private final NodeConfig config;
     private final Path baseDirectory;
     private final @Nullable TlsCredentials credentials;
     private final NettyRuntime runtime;
+    private final NodeHealth health = new NodeHealth(HEALTH_LOOP_TIMEOUT);
 
     /** {@code config.dataDir()} is relative to {@code baseDirectory}. With {@code credentials}, every port uses TLS. */
     public NodeAssembly(NodeConfig config, Path baseDirectory, @Nullable TlsCredentials credentials) {
@@ -69,6 +73,9 @@ public final class NodeAssembly {
     }
 
     public void startNode() throws IOException {
+        if (config.healthAddress() != null) {
+            HealthServer.startServer(config.healthAddress(), health);
+        }
         switch (config.role()) {
             case COORDINATOR -> startCoordinator();
             case LOG -> startLogNode();
@@ -77,12 +84,13 @@ public final class NodeAssembly {
     }
 
     private void startCoordinator() {
-        Environment environment = runtime.createEnvironment("coordinator", 0);
+        Environment environment = createEnvironment("coordinator", 0);
         var consensusConfig = new ConsensusConfig(
-                config.id(),
-                config.mapCoordinatorAddresses(NodeConfig.RAFT_PORT_OFFSET),
-                getDataDirectory(),
-                credentials);
+                        config.id(),
+                        config.mapCoordinatorAddresses(NodeConfig.RAFT_PORT_OFFSET),
+                        getDataDirectory(),
+                        credentials)
+                .withListenAddress(addPortOffset(config.getBindAddress(), NodeConfig.RAFT_PORT_OFFSET));
         var coordinatorConfig = new CoordinatorConfig(
                 config.id(),
                 config.mapCoordinatorAddresses(NodeConfig.CONTROL_PORT_OFFSET),
@@ -94,20 +102,21 @@ public final class NodeAssembly {
             var metadataLog = new RatisMetadataLog(consensusConfig, environment.loop());
             var coordinator = new Coordinator(coordinatorConfig, environment, metadataLog);
             coordinator.start();
-            var httpConfig = new AdminHttpConfig(config.id(), config.coordinators(), credentials);
+            var httpConfig =
+                    new AdminHttpConfig(config.id(), config.coordinators(), config.getBindAddress(), credentials);
             new AdminHttpServer(httpConfig, coordinator.getAdminService(), metadataLog).start();
+            health.completeStartup(environment.loop(), metadataLog::getRecoveryStatus);
         });
     }
 
     private void startLogNode() throws IOException {
         int ioThreadCount = Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_IO_THREADS);
-        Environment environment = runtime.createEnvironment("log", ioThreadCount);
-        Address kafkaAddress = config.address();
+        Environment environment = createEnvironment("log", ioThreadCount);
         var logConfig = new LogNodeConfig(
                         config.id(),
-                        kafkaAddress.host(),
-                        addPortOffset(kafkaAddress, NodeConfig.LOG_INTERNAL_PORT_OFFSET),
-                        kafkaAddress,
+                        config.address().host(),
+                        addPortOffset(config.address(), NodeConfig.LOG_INTERNAL_PORT_OFFSET),
+                        Objects.requireNonNullElse(config.kafkaAddress(), config.address()),
                         config.listControlAddresses())
                 .withZone(config.zone())
                 .withCacheBytes(Math.max(
@@ -120,9 +129,10 @@ public final class NodeAssembly {
         var disk = runtime.openDisk(getDataDirectory(), environment.loop());
         runOnLoop(environment, () -> {
             var logNode = new LogNode(logConfig, environment, disk);
-            var endpoint = new KafkaEndpoint(config.id(), kafkaAddress, environment, logNode.getPartitionService());
+            var endpoint = new KafkaEndpoint(config.id(), config.address(), environment, logNode.getPartitionService());
             logNode.start();
             endpoint.start();
+            health.completeStartup(environment.loop(), logNode::findReadinessFailure);
         });
         WarmUpThread.startLogWarmUp();
     }
@@ -138,15 +148,21 @@ public final class NodeAssembly {
                 config.listControlAddresses(),
                 computeMemoryLimitBytes());
         List<Environment> dataLoops = IntStream.range(0, loopAddresses.size())
-                .mapToObj(index -> runtime.createEnvironment("data-" + index, 0))
+                .mapToObj(index -> createEnvironment("data-" + index, 0))
                 .toList();
-        new Worker(
-                        workerConfig,
-                        runtime.createEnvironment("control", 0),
-                        dataLoops,
-                        WarmUpThread.createWorkerWarmUp(workerConfig.memoryLimitBytes()))
-                .start();
+        Environment control = createEnvironment("control", 0);
+        var worker = new Worker(
+                workerConfig, control, dataLoops, WarmUpThread.createWorkerWarmUp(workerConfig.memoryLimitBytes()));
+        worker.start();
+        health.completeStartup(control.loop(), worker::findReadinessFailure);
         HeapPrefaulter.startThread();
+    }
+
+    private Environment createEnvironment(String name, int ioThreadCount) {
+        Environment environment = runtime.createEnvironment(name, ioThreadCount);
+        health.addLoop(name, environment.loop());
+        return new Environment(
+                environment.loop(), new BindMappingNetwork(environment.network(), config::toBindAddress));
     }
 
     private long computeMemoryLimitBytes() {

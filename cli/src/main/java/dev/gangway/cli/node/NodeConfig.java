@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of a node's configuration file.
  *
- * <p>A node listens on consecutive ports from {@code address}. Coordinator: HTTP, control, Raft. Log node: Kafka,
+ * <p>Other nodes reach a node at consecutive ports from {@code address}. Coordinator: HTTP, control, Raft. Log node: Kafka,
  * internal. Worker: one for each data loop.
  *
+ * @param listenAddress the first of the local ports at which those arrive; by default {@code address}
+ * @param kafkaAddress at which clients reach a log node's Kafka port; by default {@code address}
+ * @param healthAddress local; serves liveness and readiness over plain HTTP
  * @param zone names the nodes that may fail together, such as those of one rack or availability zone
  * @param dataDir relative to the file; a worker needs none
  * @param coordinators the {@code address} of each coordinator by id, equal in the files of all nodes
@@ -32,6 +35,9 @@ public record NodeConfig(
         String id,
         NodeRole role,
         Address address,
+        @Nullable Address listenAddress,
+        @Nullable Address kafkaAddress,
+        @Nullable Address healthAddress,
         @Nullable String zone,
         @Nullable String dataDir,
         Map<String, Address> coordinators,
@@ -53,7 +59,7 @@ public record NodeConfig(
 
     private static final Pattern ID_SYNTAX = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
-    /** Every address on which the node listens. */
+    /** Every address at which other nodes reach this one. */
     public List<Address> listAddresses() {
         int portCount =
                 switch (role) {
@@ -64,6 +70,15 @@ public record NodeConfig(
         return IntStream.range(0, portCount)
                 .mapToObj(offset -> addPortOffset(address, offset))
                 .toList();
+    }
+
+    Address getBindAddress() {
+        return listenAddress == null ? address : listenAddress;
+    }
+
+    /** Maps an element of {@link #listAddresses} to its local address. */
+    Address toBindAddress(Address advertised) {
+        return addPortOffset(getBindAddress(), advertised.port() - address.port());
     }
 
     List<Address> listControlAddresses() {
@@ -98,6 +113,7 @@ public record NodeConfig(
         requireRole(NodeRole.WORKER, "slots", slots);
         requireRole(NodeRole.WORKER, "data_loops", dataLoops);
         requireRole(NodeRole.WORKER, "memory_limit", memoryLimit);
+        requireRole(NodeRole.LOG, "kafka_address", kafkaAddress);
         requireRole(NodeRole.LOG, "disk_limit", diskLimit);
         requireRole(NodeRole.COORDINATOR, "epoch_interval_ms", epochIntervalMs);
         requireCondition(slots == null || slots > 0, "slots=" + slots + " must be positive");
@@ -111,9 +127,17 @@ public record NodeConfig(
                 role != NodeRole.COORDINATOR || address.equals(coordinators.get(id)),
                 "coordinators must list this node as " + id + ": " + address);
         int portCount = listAddresses().size();
+        requirePorts("address", address, portCount);
+        requirePorts("listen_address", listenAddress, portCount);
+        requirePorts("kafka_address", kafkaAddress, 1);
+        requirePorts("health_address", healthAddress, 1);
+    }
+
+    private static void requirePorts(String field, @Nullable Address first, int portCount) {
         requireCondition(
-                address.port() > 0 && address.port() + portCount - 1 <= MAX_PORT,
-                "address=" + address + " must be the first of " + portCount + " ports from 1 to " + MAX_PORT);
+                first == null || (first.port() > 0 && first.port() + portCount - 1 <= MAX_PORT),
+                field + "=" + first + " must be " + (portCount == 1 ? "a port" : "the first of " + portCount + " ports")
+                        + " from 1 to " + MAX_PORT);
     }
 
     private void requireRole(NodeRole expectedRole, String field, @Nullable Object value) {

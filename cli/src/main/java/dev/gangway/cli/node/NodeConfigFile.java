@@ -22,10 +22,11 @@ import dev.gangway.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
-/** Reads and writes a {@link NodeConfig} as YAML. */
+/** Reads and writes a {@link NodeConfig} as YAML. In a value, <code>${NAME}</code> is an environment variable. */
 public final class NodeConfigFile {
     private static final ObjectMapper MAPPER = YAMLMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -41,11 +42,15 @@ public final class NodeConfigFile {
     private NodeConfigFile() {}
 
     public static NodeConfig readConfig(Path file) throws IOException {
+        return readConfig(file, System.getenv());
+    }
+
+    static NodeConfig readConfig(Path file, Map<String, String> variables) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw CommandException.createUsageError(file + ": no such file");
         }
-        try {
-            NodeConfig config = MAPPER.readValue(file.toFile(), NodeConfig.class);
+        try (JsonParser parser = new VariableExpandingParser(MAPPER.createParser(file.toFile()), variables)) {
+            NodeConfig config = MAPPER.readValue(parser, NodeConfig.class);
             if (config == null) {
                 throw new IllegalArgumentException("the file is empty");
             }

@@ -8,12 +8,16 @@ import dev.gangway.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The entry point of a local cluster's nodes. It equals {@code node run}, without the cost of parsing options. */
 public final class NodeMain {
+    private static final String NAME_CACHE_PROPERTY = "networkaddress.cache.ttl";
+    private static final String NAME_CACHE_SECONDS = "1";
+
     private NodeMain() {}
 
     /** The only argument is the configuration file. */
@@ -27,6 +31,7 @@ public final class NodeMain {
 
     /** Returns only by throwing. A signal ends the process at once, which is as safe as any other crash. */
     public static void runNode(Path configFile, boolean insecure) throws IOException, InterruptedException {
+        limitNameCaching();
         NodeConfig config = NodeConfigFile.readConfig(configFile);
         if (config.tls() == null && !insecure && !config.insecure()) {
             requireLoopback(config);
@@ -40,6 +45,14 @@ public final class NodeMain {
                         config.address(),
                         ProcessHandle.current().pid());
         Thread.currentThread().join();
+    }
+
+    /** A rescheduled container keeps its name and changes its IP address. The JDK and gRPC cache names for 30 s by default. */
+    private static void limitNameCaching() {
+        Security.setProperty(NAME_CACHE_PROPERTY, NAME_CACHE_SECONDS);
+        Security.setProperty("networkaddress.cache.negative.ttl", NAME_CACHE_SECONDS);
+        // gRPC reads the system property of the same name.
+        System.setProperty(NAME_CACHE_PROPERTY, NAME_CACHE_SECONDS);
     }
 
     private static @Nullable TlsCredentials loadCredentials(NodeConfig config, Path baseDirectory) {
@@ -56,11 +69,12 @@ public final class NodeMain {
     }
 
     static void requireLoopback(NodeConfig config) throws IOException {
-        if (!Arrays.stream(InetAddress.getAllByName(config.address().host()))
+        if (!Arrays.stream(InetAddress.getAllByName(config.getBindAddress().host()))
                 .allMatch(InetAddress::isLoopbackAddress)) {
-            throw CommandException.createUsageError("address=" + config.address()
-                    + " is not a loopback address, and without TLS anyone who reaches it controls the cluster;"
-                    + " configure tls, or pass --insecure to accept that");
+            throw CommandException.createUsageError(
+                    (config.listenAddress() == null ? "address=" : "listen_address=") + config.getBindAddress()
+                            + " is not a loopback address, and without TLS anyone who reaches it controls the cluster;"
+                            + " configure tls, or pass --insecure to accept that");
         }
     }
 }

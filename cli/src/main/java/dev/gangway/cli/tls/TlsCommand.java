@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 public final class TlsCommand {
     @Command(
             name = "create",
-            description = "Create a test CA, and certificates for the roles node, admin, produce and consume.",
+            description = "Create a test CA, and certificates for the roles node, admin, produce, consume and monitor.",
             footer = EXAMPLE + "tls create --out certificates --hosts host-1,host-2,10.0.0.3")
     void createCertificates(
             @Option(names = "--out", paramLabel = "DIR", required = true, description = "A new or empty directory.")
@@ -37,6 +37,7 @@ public final class TlsCommand {
         TestCertificates.createFiles(outputDirectory, hosts == null ? List.of() : hosts);
         output.printResult(
                 Map.of("directory", outputDirectory.toAbsolutePath().toString()),
-                () -> "Created ca.pem, node.pem, admin.pem, produce.pem and consume.pem in " + outputDirectory + ".");
+                () -> "Created ca.pem, node.pem, admin.pem, produce.pem, consume.pem and monitor.pem in "
+                        + outputDirectory + ".");
     }
 }

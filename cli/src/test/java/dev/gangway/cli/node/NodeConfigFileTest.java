@@ -9,6 +9,7 @@ import dev.gangway.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,9 @@ class NodeConfigFileTest {
             role: worker   | role: log       | data_dir is missing
             data_loops: 2  | zone: a b       | zone=a b must match
             data_loops: 2  | disk_limit: 1g  | disk_limit does not apply
+            data_loops: 2  | zone: ${UNSET_} | zone: environment variable UNSET_ is not set
+            data_loops: 2  | kafka_address: a:1 | kafka_address does not apply
+            data_loops: 2  | listen_address: a:0 | listen_address=a:0 must be a port
             2GiB           | plenty          | memory_limit: size=plenty
             127.0.0.1:7200 | 127.0.0.1       | must have the form HOST:PORT
             127.0.0.1:7200 | 127.0.0.1:65535 | first of 2 ports
@@ -90,6 +94,32 @@ class NodeConfigFileTest {
         NodeConfig config =
                 NodeConfigFile.readConfig(writeFile(WORKER_CONFIG.replace("127.0.0.1:7200", "0.0.0.0:7200")));
         assertThatThrownBy(() -> NodeMain.requireLoopback(config)).hasMessageContaining("--insecure");
+    }
+
+    @Test
+    void loopbackCheckAppliesToTheListenAddress() throws IOException {
+        NodeConfig config = NodeConfigFile.readConfig(writeFile(WORKER_CONFIG + "listen_address: 0.0.0.0:9200\n"));
+
+        assertThat(config.listAddresses())
+                .map(config::toBindAddress)
+                .map(Address::toString)
+                .containsExactly("0.0.0.0:9200", "0.0.0.0:9201");
+        assertThatThrownBy(() -> NodeMain.requireLoopback(config)).hasMessageContaining("listen_address=0.0.0.0:9200");
+    }
+
+    @Test
+    void expandsEnvironmentVariablesInValuesOfEveryType() throws IOException {
+        NodeConfig expected = NodeConfigFile.readConfig(writeFile(WORKER_CONFIG));
+        Path file = writeFile(WORKER_CONFIG
+                        .replace("worker-a", "worker-${SUFFIX}")
+                        .replace("127.0.0.1", "${HOST}")
+                        .replace("slots: 4", "slots: ${SLOTS}")
+                        .replace("2GiB", "${LIMIT}")
+                + "# ${UNSET}\n");
+
+        assertThat(NodeConfigFile.readConfig(
+                        file, Map.of("SUFFIX", "a", "HOST", "127.0.0.1", "SLOTS", "4", "LIMIT", "2GiB")))
+                .isEqualTo(expected);
     }
 
     private Path writeFile(String content) throws IOException {

@@ -61,7 +61,8 @@ class MutualTlsTest {
                 "PRODUCE; true; 1000000 [PRODUCE]",
                 "CONSUME; true; 1000000 [CONSUME]",
                 "ADMIN; true; 1000000 [PRODUCE, CONSUME, ADMIN]",
-                "NODE; false; 1000000 [PRODUCE, CONSUME, ADMIN, NODE]",
+                "NODE; false; 1000000 [PRODUCE, CONSUME, ADMIN, MONITOR, NODE]",
+                "MONITOR; true; 1000000 [MONITOR]",
                 "ADMIN; false; refused"
             })
     void grantsTheRolesOfTheCertificate(Role role, boolean forClients, String expected) {
@@ -173,8 +174,9 @@ class MutualTlsTest {
     private record RoleReporter(Connection connection) implements Connection.Listener {
         @Override
         public void onFrame(ByteBuf frame) {
-            List<Role> roles =
-                    Arrays.stream(Role.values()).filter(connection::hasRole).toList();
+            List<Role> roles = Arrays.stream(Role.values())
+                    .filter(connection.getPeerIdentity().permissions()::hasRole)
+                    .toList();
             connection.sendFrame(Unpooled.copiedBuffer(frame.readableBytes() + " " + roles, StandardCharsets.UTF_8));
         }
 

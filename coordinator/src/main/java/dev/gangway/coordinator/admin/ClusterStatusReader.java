@@ -206,7 +206,8 @@ final class ClusterStatusReader {
                 0,
                 0,
                 null,
-                0);
+                0,
+                null);
     }
 
     private NodeStatus describeWorker(WorkerRecord worker, int usedSlots, long stateBytes) {
@@ -234,7 +235,8 @@ final class ClusterStatusReader {
                 0,
                 session == null ? 0 : session.getClockOffsetMs(),
                 null,
-                0);
+                0,
+                session == null ? null : session.getCertificateExpiryMs());
     }
 
     private NodeStatus describeLogNode(LogNodeRecord node) {
@@ -267,7 +269,8 @@ final class ClusterStatusReader {
                 session == null ? 0 : session.getHeartbeat().totalDiskBytes(),
                 session == null ? 0 : session.getClockOffsetMs(),
                 session == null ? null : session.getHeartbeat().disk().remainingMs(),
-                session == null ? 0 : session.getHeartbeat().clockErrorMs());
+                session == null ? 0 : session.getHeartbeat().clockErrorMs(),
+                session == null ? null : session.getCertificateExpiryMs());
     }
 
     private State findState(String nodeId, NodeMode mode, @Nullable Session session, boolean recovering) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one replica of the metadata log. They are the same at every start.
  *
  * @param replicas the consensus address of every coordinator by node id, this one included
+ * @param listenAddress the local address at which this coordinator's entry of {@code replicas} arrives; null if they are equal
  * @param dataDirectory used by this replica alone; it may be missing, empty or old
  * @param credentials null for plaintext
  * @param snapshotIntervalEntries the number of log entries between two snapshots
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record ConsensusConfig(
         String nodeId,
         Map<String, Address> replicas,
+        @Nullable Address listenAddress,
         Path dataDirectory,
         @Nullable TlsCredentials credentials,
         int snapshotIntervalEntries) {
@@ -35,7 +37,15 @@ public record ConsensusConfig(
 
     public ConsensusConfig(
             String nodeId, Map<String, Address> replicas, Path dataDirectory, @Nullable TlsCredentials credentials) {
-        this(nodeId, replicas, dataDirectory, credentials, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+        this(nodeId, replicas, null, dataDirectory, credentials, DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+    }
+
+    public ConsensusConfig withListenAddress(Address address) {
+        return new ConsensusConfig(nodeId, replicas, address, dataDirectory, credentials, snapshotIntervalEntries);
+    }
+
+    Address getBindAddress() {
+        return listenAddress == null ? getAddress(nodeId) : listenAddress;
     }
 
     Address getAddress(String replicaId) {

@@ -22,7 +22,7 @@ final class RatisSettings {
     static RaftProperties createProperties(ConsensusConfig config, Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
-        configureTransport(properties, config.getAddress(config.nodeId()));
+        configureTransport(properties, config.getBindAddress());
         configureElections(properties);
         configureLog(properties, config.snapshotIntervalEntries());
         return properties;

@@ -59,7 +59,10 @@ final class ReplicaDirectory implements AutoCloseable {
             }
         }
         Files.createDirectories(incarnationsDirectory, OWNER_ONLY);
-        FileSync.syncPath(directory.resolve(".."));
+        // A parent that this process cannot read is another user's, who has also created the data directory.
+        if (Files.isReadable(directory.resolve(".."))) {
+            FileSync.syncPath(directory.resolve(".."));
+        }
         lockChannel = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lockChannel.tryLock() == null) {
             lockChannel.close();

@@ -43,7 +43,7 @@ public final class AdminHttpServer implements AutoCloseable {
         ClusterViewReader viewReader = new ClusterViewReader(config, service, recovery, thread);
         api = new AdminApi(service, recovery, viewReader);
         dashboard = new Dashboard(config, viewReader);
-        metricsPage = new MetricsPage(viewReader);
+        metricsPage = new MetricsPage(viewReader, config.credentials());
     }
 
     /**
@@ -52,7 +52,7 @@ public final class AdminHttpServer implements AutoCloseable {
      * @throws UncheckedIOException if the address is unusable
      */
     public void start() {
-        Address address = config.getListenAddress();
+        Address address = config.listenAddress();
         TlsCredentials credentials = config.credentials();
         SslContext sslContext =
                 credentials == null ? null : credentials.createListenerContext(credentials.getTrustManager());

@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.runtime.tls.TlsCredentials;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Locale;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("LongDoubleConversion") // Prometheus samples are doubles.
 final class MetricsPage {
     private final ClusterViewReader viewReader;
+    private final @Nullable TlsCredentials credentials;
 
-    MetricsPage(ClusterViewReader viewReader) {
+    MetricsPage(ClusterViewReader viewReader, @Nullable TlsCredentials credentials) {
+        this.credentials = credentials;
         this.viewReader = viewReader;
     }
 
@@ -37,12 +40,24 @@ final class MetricsPage {
                     "Whether this coordinator is not yet a voter",
                     node,
                     view.coordinator().recoveryStatus() != null);
+            if (credentials != null) {
+                addCertificateExpiry(metrics, node.add("role", "coordinator"), credentials.getCertificateExpiryMs());
+                addCertificateExpiry(metrics, node.add("role", "ca"), credentials.getAuthorityExpiryMs());
+            }
             if (view.cluster() != null) {
                 addCluster(metrics, view.cluster());
             }
             view.jobs().forEach(job -> addJob(metrics, job));
             return metrics.createResponse();
         });
+    }
+
+    private static void addCertificateExpiry(MetricCollector metrics, Labels labels, long expiryMs) {
+        metrics.addGauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the certificate that the node has loaded expires",
+                labels,
+                expiryMs / 1e3);
     }
 
     private static void addCluster(MetricCollector metrics, ClusterStatus cluster) {
@@ -68,6 +83,9 @@ final class MetricsPage {
                 true);
         if (!node.alive() || node.role() == NodeStatus.NodeRole.COORDINATOR) {
             return;
+        }
+        if (node.certificateExpiryMs() != null) {
+            addCertificateExpiry(metrics, labels, node.certificateExpiryMs());
         }
         metrics.addGauge(
                 "node_clock_offset_seconds",

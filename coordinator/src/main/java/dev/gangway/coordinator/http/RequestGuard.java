@@ -34,7 +34,7 @@ final class RequestGuard {
         if (config.credentials() == null
                 && !isOwnHost(PORT_SUFFIX.matcher(authority).replaceFirst(""))) {
             throw createForbidden(
-                    "the Host header must be " + config.getListenAddress().host() + ", localhost or an IP address");
+                    "the Host header must be " + config.getAdvertisedAddress().host() + ", localhost or an IP address");
         }
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         if (origin != null && !origin.equalsIgnoreCase(config.getScheme() + "://" + authority)) {
@@ -55,7 +55,7 @@ final class RequestGuard {
     }
 
     private boolean isOwnHost(String host) {
-        return host.equalsIgnoreCase(config.getListenAddress().host())
+        return host.equalsIgnoreCase(config.getAdvertisedAddress().host())
                 || host.equalsIgnoreCase("localhost")
                 || NetUtil.isValidIpV4Address(host)
                 || NetUtil.isValidIpV6Address(host);

@@ -1,7 +1,7 @@
 package dev.gangway.coordinator.http;
 
 import dev.gangway.runtime.Role;
-import dev.gangway.runtime.tls.CertificateRoles;
+import dev.gangway.runtime.tls.CertificateReader;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -62,7 +62,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
                 request,
                 tls == null
                         ? Set.of(Role.values())
-                        : CertificateRoles.getPeerRoles(tls.engine().getSession()));
+                        : CertificateReader.readPeerIdentity(tls.engine().getSession())
+                                .permissions()
+                                .roles());
         String path;
         String jobName;
         try {

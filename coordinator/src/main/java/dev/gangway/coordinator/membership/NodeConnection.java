@@ -55,7 +55,7 @@ public final class NodeConnection implements Connection.Listener {
             return;
         }
         boolean first = handler == null && deferredMessages.isEmpty();
-        if (first && !connection.hasRole(Role.NODE)) {
+        if (first && !connection.getPeerIdentity().permissions().hasRole(Role.NODE)) {
             throw new MalformedFrameException("the peer's certificate lacks role=" + Role.NODE);
         }
         NodeMessage message = NodeMessage.CODEC.decodeMessage(frame);
@@ -130,6 +130,11 @@ public final class NodeConnection implements Connection.Listener {
     public void close() {
         ended = true;
         connection.close();
+    }
+
+    @Nullable
+    Long getCertificateExpiryMs() {
+        return connection.getPeerIdentity().certificateExpiryMs();
     }
 
     ByteBuf encodeMessage(CoordinatorMessage message) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session of one node process with this leader. A silent session stays open until its timeout, but is not alive.
@@ -109,6 +110,11 @@ public abstract sealed class Session permits WorkerSession, LogSession {
 
     /** Whether the node must send a heartbeat every {@link CoordinatorSession#HEARTBEAT_INTERVAL_MS}. */
     abstract boolean isBusy();
+
+    /** Null without TLS. */
+    public final @Nullable Long getCertificateExpiryMs() {
+        return connection.getCertificateExpiryMs();
+    }
 
     final NodeConnection getConnection() {
         return connection;

@@ -45,7 +45,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     ConsensusConfig createConfig(String nodeId) {
-        return new ConsensusConfig(nodeId, addresses, getDataDirectory(nodeId), null, SNAPSHOT_INTERVAL_ENTRIES);
+        return new ConsensusConfig(nodeId, addresses, null, getDataDirectory(nodeId), null, SNAPSHOT_INTERVAL_ENTRIES);
     }
 
     Path getDataDirectory(String nodeId) {

@@ -85,7 +85,8 @@ final class StatusFixtures {
                 100 * GIB,
                 2,
                 role == NodeStatus.NodeRole.LOG ? Long.valueOf(172_800_000) : null,
-                0);
+                0,
+                1_900_000_000_000L);
     }
 
     /** The counters grow with {@code elapsedS}. */

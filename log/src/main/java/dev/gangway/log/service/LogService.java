@@ -39,6 +39,7 @@ public final class LogService implements CoordinatorSession.Listener {
     /** Waits for the upgrade of the data directory, before which no entry may be written. */
     private CoordinatorMessage.@Nullable LogAssignment deferredAssignment;
 
+    private boolean assigned;
     private boolean heartbeatScheduled;
     private long tickCount;
 
@@ -71,6 +72,22 @@ public final class LogService implements CoordinatorSession.Listener {
 
     public PartitionService getPartitionService() {
         return partitionService;
+    }
+
+    /** Once assigned, a node does not need the coordinators to be ready, since it serves clients without them. */
+    public @Nullable String findReadinessFailure() {
+        if (!assigned) {
+            return "the node has no assignment from the active coordinator";
+        }
+        return shards.getReplicas().stream()
+                .map(Replica::createReport)
+                .filter(report -> report.state() == ShardReport.State.RECOVERING
+                        || report.state() == ShardReport.State.FAILED
+                        || report.progress().missingBytes() > 0)
+                .map(report -> "the replica of shard=" + report.shardId() + " has state=" + report.state()
+                        + " and missingBytes=" + report.progress().missingBytes())
+                .findFirst()
+                .orElse(null);
     }
 
     private void handleTick() {
@@ -108,6 +125,7 @@ public final class LogService implements CoordinatorSession.Listener {
             coordinatorRequests.completeRequest(reply);
         } else if (message instanceof CoordinatorMessage.Refused refusal && refusal.replaced()) {
             shards.closeShards();
+            assigned = false;
         } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
             services.clock().setCoordinatorTime(heartbeat.wallClockMs());
         }
@@ -131,6 +149,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.peers().updatePeers();
         services.faults().updateTopology();
         shards.applyAssignment(assignment);
+        assigned = true;
     }
 
     private void applyDeferredAssignment() {

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.protocol.cluster.TopicKind;
-import dev.gangway.runtime.Role;
+import dev.gangway.runtime.tls.CertificateReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.security.auth.x500.X500Principal;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,7 +31,7 @@ class AuthorizationTest {
 
     @Test
     void producerCannotRead() throws Exception {
-        try (EndpointFixture fixture = createFixture(Set.of(Role.PRODUCE));
+        try (EndpointFixture fixture = createFixture("OU=produce");
                 KafkaProducer<String, String> producer = fixture.createProducer(Map.of());
                 KafkaConsumer<String, String> consumer = fixture.createConsumer(Map.of());
                 KafkaConsumer<String, String> member = fixture.createConsumer(Map.of("group.id", "group"))) {
@@ -44,7 +49,7 @@ class AuthorizationTest {
 
     @Test
     void consumerCannotWrite() throws Exception {
-        try (EndpointFixture fixture = createFixture(Set.of(Role.CONSUME));
+        try (EndpointFixture fixture = createFixture("OU=consume");
                 KafkaProducer<String, String> producer = fixture.createProducer(Map.of("enable.idempotence", false))) {
             assertThatThrownBy(producer.send(new ProducerRecord<>("events", "a"))::get)
                     .hasCauseInstanceOf(AuthorizationException.class);
@@ -54,7 +59,7 @@ class AuthorizationTest {
 
     @Test
     void onlyAdminChangesTopics() throws Exception {
-        try (EndpointFixture fixture = createFixture(Set.of(Role.PRODUCE, Role.CONSUME));
+        try (EndpointFixture fixture = createFixture("OU=produce+OU=consume");
                 Admin admin = fixture.createAdmin()) {
             assertThatThrownBy(admin.createTopics(List.of(new NewTopic("new", 1, (short) 1)))
                             .all()::get)
@@ -65,8 +70,51 @@ class AuthorizationTest {
         }
     }
 
-    private static EndpointFixture createFixture(Set<Role> clientRoles) throws IOException {
-        EndpointFixture fixture = new EndpointFixture(clientRoles);
+    @Test
+    void topicPermissionsCoverOnlyTheirTopics() throws Exception {
+        TopicPartition permitted = new TopicPartition("counts", 0);
+        try (EndpointFixture fixture = createFixture("OU=produce:counts,OU=consume:count*");
+                KafkaProducer<String, String> producer = fixture.createProducer(Map.of());
+                KafkaConsumer<String, String> consumer = fixture.createConsumer(Map.of())) {
+            fixture.cluster.addTopic("counts", TopicKind.INPUT, 1, 1000);
+            producer.send(new ProducerRecord<>("counts", "a")).get();
+            consumer.assign(List.of(permitted));
+            assertThat(EndpointFixture.pollRecords(consumer, 1))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("a");
+
+            assertThatThrownBy(producer.send(new ProducerRecord<>("events", "b"))::get)
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() -> consumer.endOffsets(List.of(PARTITION)))
+                    .isInstanceOf(TopicAuthorizationException.class);
+            consumer.assign(List.of(PARTITION));
+            consumer.seek(PARTITION, 0);
+            assertThatThrownBy(() -> EndpointFixture.pollRecords(consumer, 1))
+                    .isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void restrictedConsumerCommitsOnlyItsTopicsInItsGroups() throws Exception {
+        TopicPartition permitted = new TopicPartition("counts", 0);
+        OffsetAndMetadata offset = new OffsetAndMetadata(0);
+        try (EndpointFixture fixture = createFixture("OU=consume:counts,OU=group:fraud-*");
+                KafkaConsumer<String, String> member = fixture.createConsumer(Map.of("group.id", "fraud-1"));
+                KafkaConsumer<String, String> nonMember = fixture.createConsumer(Map.of("group.id", "billing"))) {
+            fixture.cluster.addTopic("counts", TopicKind.INPUT, 1, 1000);
+            member.commitSync(Map.of(permitted, offset));
+            assertThat(member.committed(Set.of(permitted))).containsEntry(permitted, offset);
+
+            assertThatThrownBy(() -> member.commitSync(Map.of(PARTITION, offset)))
+                    .isInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() -> nonMember.commitSync(Map.of(permitted, offset)))
+                    .isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    private static EndpointFixture createFixture(String clientSubject) throws IOException {
+        EndpointFixture fixture =
+                new EndpointFixture(CertificateReader.readPermissions(new X500Principal(clientSubject)));
         fixture.cluster.addTopic("events", TopicKind.INPUT, 1, 1000);
         return fixture;
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
-import dev.gangway.runtime.Role;
+import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.netty.NettyRuntime;
 import java.io.IOException;
 import java.net.BindException;
@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -37,14 +36,14 @@ final class EndpointFixture implements AutoCloseable {
     private final List<Address> addresses = new ArrayList<>();
 
     EndpointFixture() throws IOException {
-        this(Set.of(Role.values()));
+        this(Permissions.ALL);
     }
 
-    EndpointFixture(Set<Role> clientRoles) throws IOException {
+    EndpointFixture(Permissions clientPermissions) throws IOException {
         for (int index = 0; index < 3; index++) {
             NettyRuntime runtime = new NettyRuntime(null, fatalErrors::add);
-            Environment environment =
-                    RestrictedNetwork.restrictRoles(runtime.createEnvironment("log-" + index, 1), clientRoles);
+            Environment environment = RestrictedNetwork.restrictPermissions(
+                    runtime.createEnvironment("log-" + index, 1), clientPermissions);
             Address address = findFreeAddress();
             PartitionService service = cluster.addNode("log-" + index, address, environment.loop());
             KafkaEndpoint endpoint = new KafkaEndpoint("log-" + index, address, environment, service);

@@ -4,16 +4,16 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Network;
-import dev.gangway.runtime.Role;
+import dev.gangway.runtime.PeerIdentity;
+import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBufAllocator;
 import java.lang.reflect.Proxy;
-import java.util.Set;
 import java.util.function.Function;
 
-/** Gives every accepted connection the same roles, as a certificate would. */
-record RestrictedNetwork(Network delegate, Set<Role> roles) implements Network {
-    static Environment restrictRoles(Environment environment, Set<Role> roles) {
-        return new Environment(environment.loop(), new RestrictedNetwork(environment.network(), roles));
+/** Gives every accepted connection the same permissions, as a certificate would. */
+record RestrictedNetwork(Network delegate, Permissions permissions) implements Network {
+    static Environment restrictPermissions(Environment environment, Permissions permissions) {
+        return new Environment(environment.loop(), new RestrictedNetwork(environment.network(), permissions));
     }
 
     @Override
@@ -23,8 +23,8 @@ record RestrictedNetwork(Network delegate, Set<Role> roles) implements Network {
                 connection -> acceptor.apply((Connection) Proxy.newProxyInstance(
                         Connection.class.getClassLoader(),
                         new Class<?>[] {Connection.class},
-                        (proxy, method, arguments) -> method.getName().equals("hasRole")
-                                ? roles.contains((Role) arguments[0])
+                        (proxy, method, arguments) -> method.getName().equals("getPeerIdentity")
+                                ? new PeerIdentity(permissions, null)
                                 : method.invoke(connection, arguments))));
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockOffsetMs the node's wall clock minus the active coordinator's
  * @param diskRemainingMs at the recent growth, the time until a log node has no space for some topic; null without growth
  * @param logClockErrorMs a log node's wall clock minus the log's clock; 0 if they agree
+ * @param certificateExpiryMs of the certificate with which a worker or log node is connected; null without one
  */
 public record NodeStatus(
         String id,
@@ -33,7 +34,8 @@ public record NodeStatus(
         long totalDiskBytes,
         long clockOffsetMs,
         @Nullable Long diskRemainingMs,
-        long logClockErrorMs) {
+        long logClockErrorMs,
+        @Nullable Long certificateExpiryMs) {
     public enum NodeRole {
         @JsonProperty("coordinator")
         COORDINATOR,

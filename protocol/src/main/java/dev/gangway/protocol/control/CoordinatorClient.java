@@ -42,6 +42,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private @Nullable Connection connection;
     private EventLoop.@Nullable Timer tickTimer;
     private CoordinatorMessage.@Nullable Refused lastRefusal;
+    private boolean registered;
     private boolean idle;
     private int silentTickCount;
     private int failedConnectionCount;
@@ -77,6 +78,11 @@ public final class CoordinatorClient implements CoordinatorSession {
         }
     }
 
+    /** Whether the active coordinator has accepted the current connection. */
+    public boolean isRegistered() {
+        return registered;
+    }
+
     private void openConnection() {
         setIdle(false);
         silentTickCount = 0;
@@ -106,6 +112,7 @@ public final class CoordinatorClient implements CoordinatorSession {
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;
+            registered = true;
             if (message instanceof CoordinatorMessage.Probe probe) {
                 sendMessage(new NodeMessage.ProbeReply(probe.timeNs()));
             } else {
@@ -140,6 +147,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     }
 
     private void reopenConnection(@Nullable Address leaderAddress) {
+        registered = false;
         if (connection != null) {
             connection.close();
             connection = null;

@@ -2,12 +2,14 @@ package dev.gangway.runtime.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /** Creates files and directories that only their owner can access. */
 public final class PrivateFiles {
@@ -27,7 +29,13 @@ public final class PrivateFiles {
         }
     }
 
+    /** Only the owner may change permissions. In another user's directory, such as a mounted volume, each new entry is still private. */
     static void restrictDirectory(Path directory) throws IOException {
-        Files.setPosixFilePermissions(directory, DIRECTORY_PERMISSIONS);
+        try {
+            Files.setPosixFilePermissions(directory, DIRECTORY_PERMISSIONS);
+        } catch (FileSystemException e) {
+            LoggerFactory.getLogger(PrivateFiles.class)
+                    .info("Keeping the permissions of directory={}: {}", directory, e.getReason());
+        }
     }
 }

@@ -4,7 +4,6 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Network;
-import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.HashMap;
@@ -88,11 +87,6 @@ public final class InMemoryNetwork implements Network {
                     peerListener.onClose();
                 }
             });
-        }
-
-        @Override
-        public boolean hasRole(Role role) {
-            return true;
         }
     }
 }

@@ -2,10 +2,9 @@ package dev.gangway.runtime.netty;
 
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.MalformedFrameException;
-import dev.gangway.runtime.Role;
+import dev.gangway.runtime.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class NettyConnection implements Connection {
     private @Nullable Function<Connection, Listener> acceptor;
     private @Nullable Listener listener;
     private @Nullable SocketHandler socket;
-    private Set<Role> roles = Set.of(Role.values());
+    private PeerIdentity peerIdentity = PeerIdentity.WITHOUT_TLS;
     private long sentBytes;
     private boolean readEnabled = true;
     private boolean closed;
@@ -90,17 +89,17 @@ final class NettyConnection implements Connection {
     }
 
     @Override
-    public boolean hasRole(Role role) {
-        return roles.contains(role);
+    public PeerIdentity getPeerIdentity() {
+        return peerIdentity;
     }
 
-    void onChannelOpened(SocketHandler openedSocket, Set<Role> peerRoles) {
+    void onChannelOpened(SocketHandler openedSocket, PeerIdentity identity) {
         if (closed) {
             openedSocket.close();
             return;
         }
         socket = openedSocket;
-        roles = peerRoles;
+        peerIdentity = identity;
         if (!readEnabled) {
             openedSocket.setReadEnabled(false);
         }

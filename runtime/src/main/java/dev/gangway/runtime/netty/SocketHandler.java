@@ -1,8 +1,8 @@
 package dev.gangway.runtime.netty;
 
 import dev.gangway.runtime.MalformedFrameException;
-import dev.gangway.runtime.Role;
-import dev.gangway.runtime.tls.CertificateRoles;
+import dev.gangway.runtime.PeerIdentity;
+import dev.gangway.runtime.tls.CertificateReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -101,14 +100,14 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
             // TCP connects a socket to itself if nothing listens on a local port in the ephemeral range.
             channel.close();
         } else if (context.pipeline().get(SslHandler.class) == null) {
-            reportOpened(Set.of(Role.values()));
+            reportOpened(PeerIdentity.WITHOUT_TLS);
         }
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            reportOpened(CertificateRoles.getPeerRoles(
+            reportOpened(CertificateReader.readPeerIdentity(
                     context.pipeline().get(SslHandler.class).engine().getSession()));
         }
     }
@@ -166,8 +165,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    private void reportOpened(Set<Role> roles) {
-        Runnable task = () -> connection.onChannelOpened(this, roles);
+    private void reportOpened(PeerIdentity identity) {
+        Runnable task = () -> connection.onChannelOpened(this, identity);
         if (onLoopThread) {
             loop.runGuarded(task);
         } else {

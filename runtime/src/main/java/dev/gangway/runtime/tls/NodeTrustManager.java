@@ -55,7 +55,9 @@ final class NodeTrustManager extends X509ExtendedTrustManager {
     }
 
     private static X509Certificate[] requireNode(X509Certificate[] chain) throws CertificateException {
-        if (chain.length == 0 || !CertificateRoles.getRoles(chain[0]).contains(Role.NODE)) {
+        if (chain.length == 0
+                || !CertificateReader.readPermissions(chain[0].getSubjectX500Principal())
+                        .hasRole(Role.NODE)) {
             throw new CertificateException("the subject of the peer's certificate lacks OU=node");
         }
         return chain;

@@ -26,12 +26,18 @@ import javax.net.ssl.X509ExtendedTrustManager;
 public final class TlsCredentials {
     private final KeyManager keyManager;
     private final X509ExtendedTrustManager trustManager;
-    private final Set<Role> roles;
+    private final X509Certificate[] chain;
+    private final X509Certificate[] authorities;
 
-    private TlsCredentials(KeyManager keyManager, X509ExtendedTrustManager trustManager, Set<Role> roles) {
+    private TlsCredentials(
+            KeyManager keyManager,
+            X509ExtendedTrustManager trustManager,
+            X509Certificate[] chain,
+            X509Certificate[] authorities) {
         this.keyManager = keyManager;
         this.trustManager = trustManager;
-        this.roles = roles;
+        this.chain = chain;
+        this.authorities = authorities;
     }
 
     /**
@@ -66,7 +72,18 @@ public final class TlsCredentials {
 
     /** The roles of this side's own certificate. */
     public Set<Role> getRoles() {
-        return roles;
+        return CertificateReader.readPermissions(chain[0].getSubjectX500Principal())
+                .roles();
+    }
+
+    /** The earliest end of validity in this side's own certificate chain. */
+    public long getCertificateExpiryMs() {
+        return CertificateReader.findExpiryMs(chain);
+    }
+
+    /** The earliest end of validity among the trusted certificate authorities. */
+    public long getAuthorityExpiryMs() {
+        return CertificateReader.findExpiryMs(authorities);
     }
 
     /** For a port, which requires a certificate that {@code peerTrustManager} trusts. */
@@ -108,7 +125,7 @@ public final class TlsCredentials {
                 X509ExtendedTrustManager trustManager = (X509ExtendedTrustManager)
                         buildTrustManagerFactory(authorities, null, null).getTrustManagers()[0];
                 trustManager.checkClientTrusted(chain, key.getAlgorithm());
-                return new TlsCredentials(keyManager, trustManager, CertificateRoles.getRoles(chain[0]));
+                return new TlsCredentials(keyManager, trustManager, chain, authorities);
             } catch (GeneralSecurityException e) {
                 throw new IOException(
                         "certificate " + certificateFile + " is not a valid client certificate under " + caFile + ": "

@@ -9,7 +9,6 @@ import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.log.service.PartitionService.TimestampResult;
 import dev.gangway.protocol.cluster.TopicInfo;
-import dev.gangway.runtime.Role;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -43,7 +42,7 @@ public final class ListOffsetsHandler {
                 topicResponse.partitions().add(result);
                 TopicInfo topic = views.getView()
                         .findTopicOfPartition(requestedTopic.name(), Uuid.ZERO_UUID, partition.partitionIndex());
-                if (!request.hasRole(Role.CONSUME)) {
+                if (!request.getPermissions().canConsume(requestedTopic.name())) {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (topic == null) {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());

@@ -11,7 +11,6 @@ import dev.gangway.log.service.PartitionService.ReadResult;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -127,7 +126,7 @@ final class PendingFetch {
             topicResponse.partitions().add(result);
             TopicInfo topic =
                     view.findTopicOfPartition(requestedTopic.topic(), requestedTopic.topicId(), requested.partition());
-            if (!request.hasRole(Role.CONSUME)) {
+            if (topic != null && !request.getPermissions().canConsume(topic.name())) {
                 setError(result, Errors.TOPIC_AUTHORIZATION_FAILED);
             } else if (topic == null) {
                 setError(result, view.explainMissingTopic(requestedTopic.topicId()));

@@ -82,6 +82,7 @@ public final class GroupAdminHandler {
         });
         request.sendResponse(new ListGroupsResponseData()
                 .setGroups(results.values().stream()
+                        .filter(group -> request.getPermissions().canUseGroup(group.groupId()))
                         .filter(group -> matchesFilter(request.getBody().statesFilter(), group.groupState()))
                         .toList()));
     }
@@ -104,7 +105,7 @@ public final class GroupAdminHandler {
         for (String groupId : request.getBody().groups().stream().distinct().toList()) {
             DescribedGroup result = new DescribedGroup().setGroupId(groupId);
             if (request.getBody().includeAuthorizedOperations()) {
-                result.setAuthorizedOperations(AuthorizedOperations.encodeForGroup(request));
+                result.setAuthorizedOperations(AuthorizedOperations.encodeForGroup(request, groupId));
             }
             response.groups().add(result);
             countdown.addPart();

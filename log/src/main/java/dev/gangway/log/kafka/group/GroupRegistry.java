@@ -10,7 +10,6 @@ import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.EventLoop;
-import dev.gangway.runtime.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,7 +68,7 @@ public final class GroupRegistry {
 
     /** Whether any node may serve {@code request}. */
     static Errors checkPermission(KafkaRequest<?> request, String groupId) {
-        if (!request.hasRole(Role.CONSUME)) {
+        if (!request.getPermissions().canUseGroup(groupId)) {
             return Errors.GROUP_AUTHORIZATION_FAILED;
         }
         return groupId.isEmpty() || groupId.length() > ConsumerOffset.MAX_GROUP_ID_LENGTH

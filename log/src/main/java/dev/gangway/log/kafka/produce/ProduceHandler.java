@@ -101,8 +101,9 @@ public final class ProduceHandler {
 
     private void checkWritable(
             KafkaRequest<ProduceRequestData> request, Uuid topicUuid, @Nullable TopicInfo topic, int partition) {
-        if (!request.hasRole(Role.PRODUCE)) {
-            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception("the certificate does not grant the role produce");
+        if (topic != null && !request.getPermissions().canProduce(topic.name())) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception(
+                    "the certificate has neither OU=produce nor OU=produce:" + topic.name());
         }
         if (request.getBody().transactionalId() != null) {
             throw Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(NO_TRANSACTIONS_MESSAGE);

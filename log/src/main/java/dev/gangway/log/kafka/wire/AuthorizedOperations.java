@@ -19,13 +19,13 @@ public final class AuthorizedOperations {
 
     public static int encodeForTopic(KafkaRequest<?> request, TopicInfo topic) {
         return encodeIf(true, DESCRIBE, DESCRIBE_CONFIGS)
-                | encodeIf(request.hasRole(Role.CONSUME), READ)
-                | encodeIf(request.hasRole(Role.PRODUCE) && topic.kind() == TopicKind.INPUT, WRITE)
+                | encodeIf(request.getPermissions().canConsume(topic.name()), READ)
+                | encodeIf(request.getPermissions().canProduce(topic.name()) && topic.kind() == TopicKind.INPUT, WRITE)
                 | encodeIf(request.hasRole(Role.ADMIN), CREATE, DELETE);
     }
 
-    public static int encodeForGroup(KafkaRequest<?> request) {
-        return encodeIf(request.hasRole(Role.CONSUME), READ, DESCRIBE, DELETE);
+    public static int encodeForGroup(KafkaRequest<?> request, String groupId) {
+        return encodeIf(request.getPermissions().canUseGroup(groupId), READ, DESCRIBE, DELETE);
     }
 
     public static int encodeForCluster(KafkaRequest<?> request) {

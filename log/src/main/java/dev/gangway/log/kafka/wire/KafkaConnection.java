@@ -4,7 +4,7 @@ import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.MalformedFrameException;
-import dev.gangway.runtime.Role;
+import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
@@ -113,8 +113,8 @@ final class KafkaConnection implements Connection.Listener {
         return closed ? 0 : connection.getPendingBytes();
     }
 
-    boolean hasRole(Role role) {
-        return connection.hasRole(role);
+    Permissions getPermissions() {
+        return connection.getPeerIdentity().permissions();
     }
 
     ByteBufAllocator getAllocator() {

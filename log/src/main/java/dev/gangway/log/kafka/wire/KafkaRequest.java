@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
@@ -46,7 +47,11 @@ public final class KafkaRequest<T extends ApiMessage> {
     }
 
     public boolean hasRole(Role role) {
-        return connection.hasRole(role);
+        return getPermissions().hasRole(role);
+    }
+
+    public Permissions getPermissions() {
+        return connection.getPermissions();
     }
 
     /** The bytes of a records field of the body, as a slice of the frame that is valid until the handler returns. */

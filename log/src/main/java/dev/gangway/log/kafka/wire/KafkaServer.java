@@ -5,8 +5,6 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
-import dev.gangway.runtime.Role;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +57,7 @@ public final class KafkaServer {
         } else if (connectionsById.size() > MAX_CONNECTIONS) {
             LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);
             client.abortConnection();
-        } else if (Arrays.stream(Role.values()).noneMatch(connection::hasRole)) {
+        } else if (client.getPermissions().roles().isEmpty()) {
             LOG.warn("Refusing a Kafka client whose certificate grants no role");
             client.abortConnection();
         }

@@ -1,0 +1,61 @@
+package dev.gangway.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.systemtests.support.Command;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReleaseArchiveTest {
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^():#\\s]+)[#)]");
+    private static final Pattern COPY_INSTRUCTION = Pattern.compile("^COPY (\\S+)", Pattern.MULTILINE);
+
+    @TempDir
+    static Path directory;
+
+    @BeforeAll
+    static void unpackArchive() throws IOException {
+        String archive = Command.runProgram("deploy/build-release")
+                .requireExitCode(0)
+                .stdout()
+                .strip();
+        Command.runProgram("tar", "-xf", archive, "-C", directory.toString(), "--strip-components=1")
+                .requireExitCode(0);
+    }
+
+    @Test
+    void everyLinkLeadsToAFileOfTheArchive() throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            List<Path> pages =
+                    files.filter(file -> file.toString().endsWith(".md")).toList();
+            assertThat(pages).contains(directory.resolve("README.md"));
+            for (Path page : pages) {
+                assertThat(listMatches(RELATIVE_LINK, page))
+                        .allSatisfy(target ->
+                                assertThat(page.resolveSibling(target)).exists());
+            }
+        }
+    }
+
+    @Test
+    void containsWhatTheContainerfileCopies() throws IOException {
+        assertThat(listMatches(COPY_INSTRUCTION, directory.resolve("deploy/Containerfile")))
+                .isNotEmpty()
+                .allSatisfy(source -> assertThat(directory.resolve(source)).isNotEmptyDirectory());
+        assertThat(directory.resolve("bin/gangway")).isExecutable();
+    }
+
+    private static List<String> listMatches(Pattern pattern, Path file) throws IOException {
+        return pattern.matcher(Files.readString(file))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+}
