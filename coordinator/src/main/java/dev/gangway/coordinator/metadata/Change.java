@@ -230,8 +230,9 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             Job job = metadata.getJob(jobId);
+            Job other = metadata.findOtherCopy(job);
             metadata.putJob(
-                    job.adoptCommit(metadata.findNewestCopy(job)).beginAttempt(metadata.allocateAttempt(), this));
+                    (other == null ? job : job.adoptCommit(other)).beginAttempt(metadata.allocateAttempt(), this));
         }
     }
 

@@ -12,6 +12,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -182,23 +183,40 @@ public record Job(
                 .publishWatermark(other.progress.visibleWatermark());
     }
 
-    /** The changelogs are shared, so either copy can start from the newer of their commits. */
+    /**
+     * The changelogs and rows are shared, so either copy can start from the newer of their commits, and each lagging key
+     * group from the further of its positions.
+     */
     Job adoptCommit(Job other) {
-        if (COMMIT_ORDER.compare(other, this) <= 0) {
-            return this;
-        }
-        CommittedEpoch newer = other.committed();
+        boolean behind = COMMIT_ORDER.compare(this, other) < 0;
+        Progress newer = behind ? other.progress : progress;
+        CommittedEpoch older = behind ? committed() : other.committed();
+        CommittedEpoch base = newer.committed();
+        Map<List<Integer>, Long> olderPositions = new HashMap<>();
+        older.emitPositions()
+                .forEach(position -> olderPositions.put(
+                        List.of(position.stageId(), position.keyGroup()), position.emittedThrough()));
+        List<EmitPosition> positions = base.emitPositions().stream()
+                .map(position -> new EmitPosition(
+                        position.stageId(),
+                        position.keyGroup(),
+                        Math.max(
+                                position.emittedThrough(),
+                                olderPositions.getOrDefault(
+                                        List.of(position.stageId(), position.keyGroup()), older.watermark()))))
+                .filter(position -> position.emittedThrough() < base.watermark())
+                .toList();
         Progress adopted = new Progress(
                 new CommittedEpoch(
-                        newer.attempt(),
-                        Math.max(newer.epoch(), committed().epoch()),
-                        newer.watermark(),
-                        newer.checkpoints(),
-                        newer.emitPositions()),
+                        base.attempt(),
+                        Math.max(base.epoch(), older.epoch()),
+                        base.watermark(),
+                        base.checkpoints(),
+                        positions),
                 progress.commitTimeMs(),
                 progress.visibleWatermark(),
-                other.progress.counts(),
-                other.progress.inputDeletedThroughMs());
+                newer.counts(),
+                newer.inputDeletedThroughMs());
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, adopted, history, fence);
     }
 

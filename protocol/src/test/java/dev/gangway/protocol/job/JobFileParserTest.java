@@ -139,6 +139,7 @@ class JobFileParserTest {
                     parallelism: 5  | paralelism: 5     | line 2: paralelism: unknown field; did you mean 'parallelism'?
                     parallelism: 5  | parallelism: many | line 2: parallelism: expected a whole number
                     parallelism: 5  | parallelism: 0    | line 2: parallelism: expected 1 to 4096; found 0
+                    parallelism: 5  | replicas: 3       | line 2: replicas: expected 1 to 2; found 3
                     parallelism: 5  | name: other       | line 2: name: duplicate field
                     name: velocity  | name: a/b         | line 1: name: expected up to 128 letters
                     topic: events   | mode: live        | line 3: source: missing field 'topic'

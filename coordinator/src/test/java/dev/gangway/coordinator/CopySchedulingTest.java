@@ -1,0 +1,133 @@
+package dev.gangway.coordinator;
+
+import static dev.gangway.coordinator.fixtures.SimulatedCluster.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.gangway.coordinator.fixtures.JobSpecs;
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminService;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Slots, placement and failures of jobs with {@code replicas: 2}. A job has four stages. */
+class CopySchedulingTest {
+    private SimulatedCluster cluster = new SimulatedCluster(1, 4, 4, 1);
+
+    private static JobSpec createSpec(int parallelism) {
+        return JobSpecs.createSpec("job", parallelism).replaceReplicas(2);
+    }
+
+    @Test
+    void submissionGetsTheSlotsOfBothCopiesOrLeavesNothing() {
+        assertRefused(
+                () -> cluster.submitJob(createSpec(3)), Kind.REFUSED_FOR_SLOTS, "needs 24 slots, but 16 are free");
+        cluster = new SimulatedCluster(1, 1, 16, 1);
+        assertRefused(() -> cluster.submitJob(createSpec(2)), Kind.REFUSED_FOR_SLOTS, "separate workers");
+        assertThat(cluster.getClusterStatus().freeSlots()).isEqualTo(16);
+        assertThat(cluster.callAdmin(AdminService::listTopics)).hasSize(1);
+    }
+
+    @Test
+    void copiesShareOneHostAtMostAndKeepNoStandbys() {
+        cluster = SimulatedCluster.createWithHosts(5, 4);
+        JobStatus job = cluster.submitJob(createSpec(10));
+        assertThat(job.runningTasks()).isEqualTo(80);
+        assertThat(job.workers()).doesNotHaveDuplicates().hasSize(20);
+        assertThat(listHosts(job, 0)).filteredOn(listHosts(job, 1)::contains).hasSize(1);
+        assertThat(cluster.checker.getLastDeployment("job").stages())
+                .allSatisfy(stage -> assertThat(stage.standbyMembers()).containsOnly(Deployment.NO_MEMBER));
+        cluster.runForMs(40_000);
+        assertThat(cluster.getJob("job").restartCount()).isZero();
+    }
+
+    private Set<String> listHosts(JobStatus job, int copyIndex) {
+        return job.copies().get(copyIndex).workers().stream()
+                .map(workerId -> cluster.getNode(workerId).host())
+                .collect(Collectors.toSet());
+    }
+
+    @Test
+    void anotherJobsMinimumPrecedesASecondCopy() {
+        cluster = new SimulatedCluster(1, 3, 4, 1);
+        cluster.submitJob(createSpec(1));
+        cluster.getHost(cluster.submitJob("other", 1).workers().get(0)).killProcess();
+        cluster.runForMs(40_000);
+
+        assertThat(cluster.getJob("other").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").copies())
+                .extracting(JobStatus.Copy::restartCount, JobStatus.Copy::state)
+                .containsExactly(tuple(0L, JobState.RUNNING), tuple(1L, JobState.WAITING_FOR_SLOTS));
+    }
+
+    @Test
+    void drainStopsACopyThatHasNoOtherWorker() {
+        cluster = new SimulatedCluster(1, 2, 16, 1);
+        String workerId = getFirstWorker(cluster.submitJob(createSpec(2)), 0);
+        cluster.changeNode(workerId, AdminService::drainNode);
+        cluster.waitUntil(() -> cluster.getNode(workerId).safeToStop(), 5);
+        cluster.changeNode(workerId, AdminService::undrainNode);
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.runningTasks() == 16, 5);
+        assertThat(job.copies().get(1).restartCount()).isZero();
+    }
+
+    @Test
+    void jobFailsOnlyIfBothCopiesFail() {
+        JobStatus job = cluster.submitJob(createSpec(2));
+        cluster.workers.get(getFirstWorker(job, 0)).failAttempts("memory limit", null, true);
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        assertThat(cluster.getJob("job").reason()).contains("copy 0", "memory limit");
+        cluster.waitUntilRunning("job", status -> status.reason().isEmpty(), 15);
+
+        cluster.workers.values().forEach(worker -> worker.failAttempts("memory limit", null, true));
+        cluster.runForMs(1_000);
+        cluster.workers.values().forEach(worker -> worker.failAttempts("memory limit", null, true));
+        cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.FAILED, 1);
+        assertThat(cluster.getClusterStatus().freeSlots()).isEqualTo(16);
+    }
+
+    @Test
+    void slowCopyDelaysNoWatermarkAndRestartsFromTheOthersCommit() {
+        JobStatus job = cluster.submitJob(createSpec(2));
+        cluster.behavior.laggingWorkers = job.copies().get(0).workers();
+        cluster.behavior.emitLagMs = 100_000;
+        cluster.runForMs(50_000);
+        job = cluster.getJob("job");
+        assertThat(job.copies()).extracting(JobStatus.Copy::current).containsExactly(false, true);
+        assertThat(job.committedWatermark()).isEqualTo(job.copies().get(1).emittedWatermark());
+
+        JobStatus restarted = cluster.waitUntilRunning("job", status -> status.restartCount() == 1, 15);
+        assertThat(restarted.recentRestarts().get(0).cause()).isEqualTo("copy 0: more than 60 s behind the other copy");
+        cluster.runForMs(100);
+        assertThat(cluster.checker.getLastDeployment("job").base().emitPositions())
+                .allMatch(position -> position.emittedThrough() >= restarted.committedWatermark() - 1_000);
+    }
+
+    @Test
+    void updateAddsAndRemovesTheSecondCopy() {
+        cluster.submitJob("job", 2);
+        cluster.updateJob(createSpec(2));
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.runningTasks() == 16, 2);
+        assertThat(job.workers()).doesNotHaveDuplicates();
+
+        assertThat(cluster.changeJob("job", AdminService::suspendJob).copies())
+                .extracting(JobStatus.Copy::state)
+                .isEqualTo(List.of(JobState.SUSPENDED, JobState.SUSPENDED));
+        cluster.changeJob("job", AdminService::resumeJob);
+        assertThat(cluster.updateJob(JobSpecs.createSpec("job", 2)).copies()).hasSize(1);
+        assertThat(cluster.countRunningTasks()).isEqualTo(8);
+    }
+
+    private static String getFirstWorker(JobStatus job, int copyIndex) {
+        return job.copies().get(copyIndex).workers().get(0);
+    }
+}
