@@ -101,6 +101,7 @@ final class JobStatusReader {
                         : execution == null ? describeStoppedJob(job) : describeExecution(job, execution),
                 !failing && CopyLags.isCurrent(job, store.getCommitted().findOtherCopy(job)),
                 Watermarks.toReported(job.findEmittedWatermark()),
+                group == null ? 0 : group.countTasks(),
                 started && group != null ? group.countTasks() : 0,
                 group == null ? 0 : group.parallelism(),
                 group == null

@@ -47,6 +47,7 @@ public record JobStatus(
      *
      * @param current whether it runs, and is not behind the other copy
      * @param emittedWatermark every row up to it is known to this copy as durable
+     * @param runningTasks 0 or {@code slotCount}
      */
     public record Copy(
             int index,
@@ -54,6 +55,7 @@ public record JobStatus(
             String reason,
             boolean current,
             long emittedWatermark,
+            int slotCount,
             int runningTasks,
             int parallelism,
             List<String> workers,

@@ -106,10 +106,17 @@ public final class StatusMonitor {
     private void checkJob(JobStatus job) {
         for (JobStatus.Copy copy : job.copies()) {
             require(
-                    copy.runningTasks() == 0
-                            || copy.runningTasks()
-                                    == copy.parallelism() * (job.stages().size() + 1),
+                    copy.runningTasks() == 0 || copy.runningTasks() == copy.slotCount(),
                     "a part of a group runs: %s",
+                    job);
+            // During a switch, the status lists the stages of one copy, and the other may have those of the next
+            // definition.
+            require(
+                    job.copies().size() > 1
+                            ? copy.slotCount() % Math.max(1, copy.parallelism()) == 0
+                            : copy.slotCount()
+                                    == copy.parallelism() * (job.stages().size() + 1),
+                    "a group is incomplete: %s",
                     job);
             // Two copies follow an update of min_parallelism one at a time.
             int minParallelism = job.copies().size() > 1 ? 1 : job.minParallelism();
@@ -140,7 +147,6 @@ public final class StatusMonitor {
     }
 
     private static int countGroupTasks(JobStatus job) {
-        return job.copies().stream().mapToInt(JobStatus.Copy::parallelism).sum()
-                * (job.stages().size() + 1);
+        return job.copies().stream().mapToInt(JobStatus.Copy::slotCount).sum();
     }
 }
