@@ -37,7 +37,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the commands that change a job, and adds them to a transaction. A refusal is an {@link AdminException}. */
@@ -154,8 +153,9 @@ final class JobOperations {
             TopicInfo unique = metadata.getTopic(ids.outputTopicId()).info();
             transaction.addChange(new Change.PutTopic(new Topic(unique, job.id(), OutputSchemas.getInputSchema(spec))));
         }
-        if (schemaChanged
-                || !Set.copyOf(spec.windows()).equals(Set.copyOf(job.spec().windows()))) {
+        // The order of the windows is that of the fields in a missing_key exception.
+        boolean changesRows = schemaChanged || !spec.windows().equals(job.spec().windows());
+        if (changesRows) {
             Fills.deleteFill(transaction, job);
             if (JobSwitches.hasStarted(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
@@ -169,8 +169,7 @@ final class JobOperations {
         transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
         changeCopyCount(transaction, metadata.getJob(job.id()));
         // Planned moves rescale two running copies, one at a time.
-        boolean movesLater = !schemaChanged
-                && spec.windows().equals(job.spec().windows())
+        boolean movesLater = !changesRows
                 && metadata.listCopies(job).stream()
                                 .filter(copy -> copy.state().holdsSlots())
                                 .count()

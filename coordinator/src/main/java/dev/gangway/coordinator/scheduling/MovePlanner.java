@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class MovePlanner {
     private @Nullable PlanInput plannedInput;
     private Map<Long, TaskGroup> plannedTargets = Map.of();
     /** Copies that must leave a worker, and for which the workers outside the other copy do not suffice. */
-    private List<Long> displacedIds = List.of();
+    private final Set<Long> displacedIds = new TreeSet<>();
 
     /** A job's placement changes only with {@code lastAttempt}. */
     private record PlanInput(
@@ -178,9 +179,9 @@ public final class MovePlanner {
                     .mapToInt(Job::findCopyIndex)
                     .findFirst()
                     .orElse(0);
+            displacedIds.clear();
             plannedTargets = planTargets(metadata, input, firstIndex);
             if (plannedTargets.isEmpty()
-                    && displacedIds.isEmpty()
                     && metadata.getCopies().size() > metadata.getJobs().size()) {
                 plannedTargets = planTargets(metadata, input, 1 - firstIndex);
             }
@@ -204,10 +205,10 @@ public final class MovePlanner {
         });
         Map<Long, TaskGroup> targets =
                 GroupPlanner.planGroups(input.workers(), metadata.getCopies(), movable, GroupPlanner.Goal.BALANCE);
-        displacedIds = movable.keySet().stream()
-                .filter(jobId -> !targets.containsKey(jobId))
-                .toList();
-        if (!displacedIds.isEmpty()) {
+        if (movable.size() > targets.size()) {
+            movable.keySet().stream()
+                    .filter(jobId -> !targets.containsKey(jobId))
+                    .forEach(displacedIds::add);
             // The targets may use its slots.
             return Map.of();
         }
