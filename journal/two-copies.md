@@ -60,7 +60,7 @@ so end at different times. Cutting takes under 1% of a core, and was left as it 
 ### A copy without state
 
 All four workers of one copy were killed with 1.1 GB of state, and started again after 1 s. The copy had slots after 3.5 s, and was current within 13 s of the kill, on cold JVMs.
-This was one run, with `--seconds 105 --fault kill:worker-0,worker-1,worker-2,worker-3@80+1`.
+Meanwhile the other copy, which shared the host and the log with that restore, had a stall of 368 ms and a one-second P99 of up to 437 ms. This was one run, with `--seconds 105 --fault kill:worker-0,worker-1,worker-2,worker-3@80+1`.
 
 ## Standby copies and slow workers
 

@@ -61,6 +61,16 @@ class JobLifecycleTest {
         assertThat(job.metrics().onTimeCount()).isEqualTo(last.members().size() * job.committedWatermark());
     }
 
+    @Test
+    void jobThatStopsDuringAFillSaysThatItsPartitionsEndApart() {
+        cluster.submitJob("job", 2);
+        cluster.behavior.fillsPaused = true;
+        cluster.updateJob(JobSpecs.createSpec("job", 2, List.of(JobSpecs.createWindow(1, "job-new"))));
+        cluster.runForMs(500);
+        assertThat(cluster.changeJob("job", AdminService::suspendJob).reason())
+                .contains("rows beyond committed_watermark");
+    }
+
     private Deployment.CommittedEpoch getBase() {
         return cluster.checker.getLastDeployment("job").base();
     }

@@ -160,12 +160,15 @@ public final class SwitchSupervisor {
     }
 
     private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
+        // A fill that has not caught up keeps committed_watermark behind the other stages' rows.
+        boolean endsTogether =
+                reached && job.progress().visibleWatermark() >= job.committed().watermark();
         JobSwitches.endSwitch(transaction, job, reached, clock.getWallClockMs());
         JobTransitions.stopJob(
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
                 state,
-                JobTransitions.describeOperatorStop(state, reached));
+                JobTransitions.describeOperatorStop(state, endsTogether));
     }
 
     private @Nullable Consumer<Transaction> superviseFill(Job job) {
