@@ -83,6 +83,7 @@ class Benchmark:
             "workers": options.workers,
             "verdict": recount["verdict"],
             "recount": recount["recount"],
+            "lateness": recount.get("lateness"),
             "load": load,
             "latency": latency,
             "usage": usage,

@@ -14,6 +14,10 @@ def write_job_file(options: argparse.Namespace, directory: Path) -> Path:
         text = f"max_parallelism: {options.max_parallelism}\n" + remove_field(text, "max_parallelism")
     if options.replicas > 1:
         text = f"replicas: {options.replicas}\n" + remove_field(text, "replicas")
+    if options.max_out_of_orderness == "default":
+        text = remove_field(text, "max_out_of_orderness")
+    elif options.max_out_of_orderness:
+        text = replace_field(text, "max_out_of_orderness", options.max_out_of_orderness)
     if options.retention:
         text = replace_field(text, "retention", options.retention)
     if options.format == "json":

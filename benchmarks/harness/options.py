@@ -14,7 +14,7 @@ PEER_DRAIN_S = 8
 
 
 def configure_peer(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
-    if options.format != "avro" or options.string_ids or options.string_cards or options.retention:
+    if options.format != "avro" or options.string_ids or options.string_cards or options.retention or options.max_out_of_orderness:
         parser.error(f"--engine={options.engine} runs only the unchanged example job")
     if options.replicas > 1:
         parser.error(f"--engine={options.engine} does not support --replicas={options.replicas}")
@@ -48,6 +48,7 @@ def parse_options() -> argparse.Namespace:
     job.add_argument("--parallelism", type=int, help="tasks per stage; by default the workers of one copy")
     job.add_argument("--replicas", type=int, choices=[1, 2], default=1, help="copies of the task group")
     job.add_argument("--max-parallelism", type=int, help="key groups")
+    job.add_argument("--max-out-of-orderness", help="replaces the job's value; 'default' removes the field")
     job.add_argument("--retention", help="deduplication retention, such as 30s")
     job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
 

@@ -7,6 +7,7 @@ from typing import Any
 GIB = 1 << 30
 LISTED_THREAD_POOL_COUNT = 10
 TIMELINE_INTERVAL_S = 5
+FIRST_SECOND_COUNT = 10
 
 
 def compute_delivered_rate(latency: dict[str, Any], start_s: float, end_s: float) -> int:
@@ -24,7 +25,9 @@ def format_summary(summary: dict[str, Any]) -> str:
 
 def format_mismatches(summary: dict[str, Any]) -> list[str]:
     mismatches = summary["recount"]["mismatches"] if summary["recount"] else []
-    return [f"{item['kind']} in {item['topic']}: {item['count']:,}; {item['examples'][0]}" for item in mismatches]
+    late_counts = summary["lateness"]["counts"] if summary["lateness"] else {}
+    lines = [f"{item['kind']} in {item['topic']}: {item['count']:,}; {item['examples'][0]}" for item in mismatches]
+    return lines + [f"late records with cause {cause}: {count:,}" for cause, count in late_counts.items() if count]
 
 
 def format_usage(summary: dict[str, Any]) -> list[str]:
@@ -74,22 +77,25 @@ def format_latency(summary: dict[str, Any]) -> list[str]:
         lines.append(format_row(topic["topic"], topic["latency"]) + f"{topic['stall_ms']:>8}")
         if topic["from_event_time"]:
             lines.append(format_row("  from event time", topic["from_event_time"]))
+    lines.append(format_row("input floor", summary["latency"]["input_floor"]))
     lines += [
         f"{fault['label']}: stall {fault['stall_ms']} ms, catch-up {fault['catch_up_ms']} ms"
         for fault in summary["latency"]["faults"]
     ]
-    lines.append(f"highest one-second P99 per {TIMELINE_INTERVAL_S} s: {format_timeline(summary)}")
+    lines.append(f"P99 of the first seconds with output: {' '.join(list_peaks(summary, 1)[:FIRST_SECOND_COUNT])}")
+    lines.append(f"highest one-second P99 per {TIMELINE_INTERVAL_S} s: {' '.join(list_peaks(summary, TIMELINE_INTERVAL_S))}")
     return lines + [f"longest GC pause of the latency consumer: {summary['latency']['max_gc_pause_ms']} ms"]
 
 
-def format_timeline(summary: dict[str, Any]) -> str:
+def list_peaks(summary: dict[str, Any], interval_s: int) -> list[str]:
+    """Returns the highest one-second P99 of any topic in each interval, in ms."""
     points = [point for topic in summary["latency"]["topics"] for point in topic["series"]]
     start_ms = min((point["time_ms"] for point in points), default=0)
     peaks_ms: dict[int, int] = {}
     for point in points:
-        index = (point["time_ms"] - start_ms) // (1000 * TIMELINE_INTERVAL_S)
+        index = (point["time_ms"] - start_ms) // (1000 * interval_s)
         peaks_ms[index] = max(peaks_ms.get(index, 0), point["latency"]["p99_ms"])
-    return " ".join(str(peaks_ms.get(index, "-")) for index in range(max(peaks_ms, default=-1) + 1))
+    return [str(peaks_ms.get(index, "-")) for index in range(max(peaks_ms, default=-1) + 1)]
 
 
 def format_result(summary: dict[str, Any]) -> str:
@@ -99,6 +105,7 @@ def format_result(summary: dict[str, Any]) -> str:
         "rate": summary["rate"],
         "delivered": summary["delivered_rate"],
         "p99_ms": max(topic["latency"]["p99_ms"] for topic in topics),
+        "floor_p99_ms": summary["latency"]["input_floor"]["p99_ms"],
         "late_percent": f"{100 * summary['recount']['late_share']:.4f}" if summary["recount"] else "unknown",
         "stall_ms": max(topic["stall_ms"] for topic in topics),
         "catch_up_ms": max((fault["catch_up_ms"] for fault in faults), default=0),

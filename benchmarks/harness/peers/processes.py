@@ -22,7 +22,7 @@ class Processes:
     """A process named ROLE-INDEX writes its output to logs/ROLE-INDEX.log."""
 
     def __init__(self, directory: Path, cores: Optional[str]) -> None:
-        if not (PEERS_DIRECTORY / "streams-job/target/lib").is_dir():
+        if not all((pom.parent / "target/lib").is_dir() for pom in PEERS_DIRECTORY.glob("*/pom.xml")):
             subprocess.run(["mvn", "-q", "-B", "package"], cwd=PEERS_DIRECTORY, check=True, capture_output=True)
         self.directory = directory
         self.cores = cores

@@ -17,6 +17,8 @@ class PeerSettings:
     collector: str = "ParallelGC"
     materialization_s: int = 0
     """Above 0, enables Flink's changelog backend."""
+    guarantee: str = "EXACTLY_ONCE"
+    """A ProcessingGuarantee of Jet."""
 
     def create_worker_java_options(self, worker_count: int) -> list[str]:
         heap = f"{self.heap_gib * 1024 // worker_count}m"
@@ -32,6 +34,8 @@ PEER_SETTINGS = {
     "flink-rocksdb-changelog": PeerSettings(
         "rocksdb", interval_ms=50, flush_ms=10, heap_gib=8, collector="G1GC", materialization_s=10
     ),
+    "jet-exactly-once": PeerSettings("heap", interval_ms=100, flush_ms=1, heap_gib=16, collector="G1GC"),
+    "jet-at-least-once": PeerSettings("heap", interval_ms=10_000, flush_ms=1, heap_gib=16, collector="G1GC", guarantee="AT_LEAST_ONCE"),
     "streams-heap": PeerSettings("heap", interval_ms=100, flush_ms=50, heap_gib=16),
     "streams-rocksdb": PeerSettings("rocksdb", interval_ms=100, flush_ms=50, heap_gib=8),
 }
