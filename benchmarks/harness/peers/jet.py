@@ -50,7 +50,8 @@ def build_configuration(options: argparse.Namespace) -> dict[str, Any]:
         "serialization": {"allow-unsafe": True, "use-native-byte-order": True},
         "jet": {
             "enabled": True,
-            "instance": {"cooperative-thread-count": options.parallelism // options.workers, "flow-control-period": 10},
+            "cooperative-thread-count": options.parallelism // options.workers,
+            "flow-control-period": 10,
             "edge-defaults": {"queue-size": 4096, "receive-window-multiplier": 30},
         },
         "properties": {
