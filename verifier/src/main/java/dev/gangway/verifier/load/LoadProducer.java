@@ -3,7 +3,6 @@ package dev.gangway.verifier.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.verifier.format.Hashes;
-import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.load.EventGenerator.Event;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
@@ -39,6 +38,9 @@ final class LoadProducer implements AutoCloseable {
     private final EventEncoder encoder;
     private final SendStatistics statistics = new SendStatistics();
     private @Nullable KafkaProducer<byte[], byte[]> client;
+    /** Only the client's I/O thread uses it while the client is open. */
+    private SendBuffer delayedSends;
+
     private int partitionCount;
     private long lastSendMs;
     /** The time for which the client has blocked this thread since it was last on schedule. */
@@ -56,6 +58,7 @@ final class LoadProducer implements AutoCloseable {
         this.producerIndex = producerIndex;
         this.sendRecord = sendRecord;
         encoder = new EventEncoder(options);
+        delayedSends = new SendBuffer(producerIndex);
     }
 
     void fetchMetadata() {
@@ -66,6 +69,7 @@ final class LoadProducer implements AutoCloseable {
     SendStatistics sendStandardLoad(EventGenerator generator, int producerCount, BooleanSupplier isStopped) {
         sendEvents(generator, producerIndex, producerCount, isStopped);
         closeClient(Duration.ofMillis(Long.MAX_VALUE));
+        flushDelayedSends();
         return statistics;
     }
 
@@ -91,6 +95,7 @@ final class LoadProducer implements AutoCloseable {
         }
         sleepUntil(loadStartMs + options.durationMs, isStopped);
         closeClient(Duration.ofMillis(Long.MAX_VALUE));
+        flushDelayedSends();
         return statistics;
     }
 
@@ -151,20 +156,26 @@ final class LoadProducer implements AutoCloseable {
             statistics.recordAcknowledgement(metadata, valueHash, acknowledgementMs - sendTimeMs);
             activity.firstAcknowledgementsMs().putIfAbsent(metadata.partition(), acknowledgementMs);
             if (metadata.timestamp() - event.eventTimeMs() > options.lateAfterMs) {
-                sendRecord.writeSend(new Send(
-                        metadata.partition(),
-                        metadata.offset(),
-                        producerIndex,
-                        EventEncoder.formatId(event),
+                boolean isFirst =
+                        readyTimeMs <= activity.firstAcknowledgementsMs().get(metadata.partition());
+                delayedSends.addSend(
+                        metadata,
+                        event,
                         isCopy,
-                        event.eventTimeMs(),
                         readyTimeMs,
-                        metadata.timestamp(),
                         activity.idleSinceMs(),
                         activity.activeSinceMs(),
-                        readyTimeMs <= activity.firstAcknowledgementsMs().get(metadata.partition())));
+                        isFirst);
+                if (delayedSends.isFull()) {
+                    flushDelayedSends();
+                }
             }
         });
+    }
+
+    private void flushDelayedSends() {
+        sendRecord.writeSends(delayedSends);
+        delayedSends = new SendBuffer(producerIndex);
     }
 
     /** Returns false if the load was stopped first. */

@@ -1,6 +1,5 @@
 package dev.gangway.verifier.load;
 
-import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.lateness.SendRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -33,8 +32,8 @@ final class SendRecordWriter implements AutoCloseable {
     }
 
     /** The client's I/O thread calls it. Formatting there would keep a producer that has fallen behind from catching up. */
-    void writeSend(Send send) {
-        formatter.execute(() -> writer.println(send.formatLine()));
+    void writeSends(SendBuffer sends) {
+        formatter.execute(() -> sends.forEachSend(send -> writer.println(send.formatLine())));
     }
 
     private void detectPauses() {
