@@ -18,7 +18,7 @@ The peers' settings are the best of the earlier study's 21 runs on 16 cores: hea
 50 ms checkpoints for latency. Both jobs have custom serializers, and Flink's combines the hot merchant before the shuffle. They were not tuned again for
 4 cores, beyond the rows below.
 
-## Runs that docs/performance-peers.md omits
+## Runs that release-0.2.0-one-host.md omits
 
 All are single runs on 4 cores with one replica. Those marked * shared the host with three other clusters, and those marked + also had 0.5 to 1 core of steal.
 

@@ -45,7 +45,7 @@ any, because standbys are scattered. So there is no message, and nothing that a 
 
 ## The two designs on 16 workers
 
-Several hosts, 2M events/s, 37M ids per worker, commit `c79a22f`; [docs/performance-hosts.md](../docs/performance-hosts.md#standby-copies-on-16-workers) has the method. One exact run had
+Several hosts, 2M events/s, 37M ids per worker, commit `c79a22f`; [release-0.2.0-hosts.md](release-0.2.0-hosts.md#standby-copies-on-16-workers) has the method. One exact run had
 three kills with copies, a restart of all workers without them, and three more kills. So the variants did not alternate.
 
 | | standby copies (default) | restore from the changelog |

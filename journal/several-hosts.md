@@ -3,7 +3,7 @@
 ## Problem
 
 One host cannot lose unsynced writes, break one link, or hold five minutes of ids at 2M events/s on three replicas. These runs used
-VMs on shared servers, linked by user-space tunnels. [docs/performance-hosts.md](../docs/performance-hosts.md) has the figures. Unless a
+VMs on shared servers, linked by user-space tunnels. [release-0.2.0-hosts.md](release-0.2.0-hosts.md) has the figures. Unless a
 count is given, each comparison below is one run against one run, on hosts whose speed varied.
 
 No run found a wrong row or a lost record. The first series of runs found three faults in the engine and four in the verifier. The

@@ -1,4 +1,6 @@
-# Operator performance
+# Measurements up to release 0.2.0: the operators
+
+"Current" means release 0.2.0, whose rows waited for a global commit. [Performance](../docs/performance.md) has today's figures.
 
 The CPU time of one data loop's operators per input event: decoding, routing, deduplication, two window stages, and encoding all rows and
 changelogs. The network, the log client and the garbage collector's threads are not included.
@@ -25,7 +27,7 @@ Full 60 s windows, 60 s of retention, a barrier every 25 ms. Nanoseconds per eve
 | one of 150: 13K events/s, 4 key groups, cold caches | 194 | 402 | 404 | 207 | 1,207 | 1,110 to 1,290 |
 | the same with only the C1 compiler, as when 150 workers share a host | 282 | 555 | 526 | 262 | 1,625 | 1,090 to 1,900 |
 | restore from the changelog, one of 16 | | 49 | 136 | 42 | 228 | 205 to 245 |
-| promotion of a [standby](architecture.md#standby-copies) that only stores its entries | | 29 | 141 | 42 | 212 | 190 to 225 |
+| promotion of a [standby](../docs/architecture.md#standby-copies) that only stores its entries | | 29 | 141 | 42 | 212 | 190 to 225 |
 
 The goal of 600 ns is missed. About a third of the time is spent waiting for cache misses in the state tables, and the rest is spread evenly.
 With C1 and cold caches, each key group adds about 15 µs per epoch.
@@ -65,8 +67,3 @@ Rows and changelogs take 103.5 bytes per event, and 314 if it is late.
 | ten times the cards | 0.89 | 34.7 | 41.6, as most events have a key of their own |
 | ten times the retention | 0.94 | 33.5 | 21.0 |
 | ten times the window sizes | 1.05 | 34.8 | 9.5, as more events share a key |
-
-## Limit for one millisecond
-
-A key group's changelog batch for one millisecond of event time cannot be split, and may have 32 MiB: about 1.8 million 16-byte ids. A job that
-exceeds this, such as a backfill whose times are whole days, becomes `FAILED` with that reason. Submit it with a higher `max_parallelism`.

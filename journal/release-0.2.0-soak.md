@@ -1,4 +1,6 @@
-# Soak runs
+# Measurements up to release 0.2.0: soak runs
+
+"Current" means release 0.2.0, whose rows waited for a global commit. [Performance](../docs/performance.md) has today's figures.
 
 Two runs of two hours, with changing cards, a short retention and regular faults, were exact. P99, state, disk, descriptors and coordinator data stayed flat, and every node's RSS levelled off.
 Nothing here covers days.
@@ -14,7 +16,7 @@ benchmarks/run --workers 4 --rate 50000 --partitions 24 --seconds 7260 --warm-up
 benchmarks/sample-resources CLUSTER_DIRECTORY > samples.jsonl
 ```
 
-The second run has `--rate 20000 --partitions 72` and seed 6004, so its producers are [steady, with gaps in single partitions](semantics.md#steady-producers). The 11 faults, one every 10 minutes, cycle through killing a worker,
+The second run has `--rate 20000 --partitions 72` and seed 6004, so its producers are [steady, with gaps in single partitions](../docs/semantics.md#steady-producers). The 11 faults, one every 10 minutes, cycle through killing a worker,
 a log leader and the active coordinator, and pausing a worker and a log leader, each for 6 s.
 
 ## Results

@@ -1,4 +1,6 @@
-# Performance on several hosts
+# Measurements up to release 0.2.0: several hosts
+
+"Current" means release 0.2.0, whose rows waited for a global commit. [Performance](../docs/performance.md) has today's figures.
 
 - 150 workers hold 2M events/s with all 600M ids. No recount found a wrong row or a lost record.
 - **The latency requirement, a P99 under 250 ms, was met in one of four runs.** P99 follows the hosts' steal and network delay: 245, 301 and 648 ms on earlier commits, and over 840 ms on the current
@@ -18,7 +20,7 @@ with much steal were replaced between runs. TCP uses CUBIC, with no slow start a
 
 The job is [examples/card-velocity.yaml](../examples/card-velocity.yaml), with three synced replicas and its 5 minutes of deduplication. Topics keep
 80 to 330 s, to fit the disks. Clocks are aligned every 10 s with the host that measures latency, to within about 1 ms.
-Nodes start as in [deployment](deployment.md), and the [tools](verification.md) run on hosts of their own:
+Nodes start as in [deployment](../docs/deployment.md), and the [tools](../docs/verification.md) run on hosts of their own:
 
 ```sh
 gangway load --bootstrap-servers $LOG --rate 2000000 --duration 1680s --producers 2 --processes 4 --process-index 0 --start-time $START --report load0.json
@@ -44,7 +46,7 @@ All ten recounts of its 1,800M events were exact, with 0.0005% late, and every a
 | `card-counts` | 309 | 222, 448, 1,734 | **819** |
 | `merchant-counts` | 309 | 220, 430, 1,697 | **821** |
 
-The bound is computed from each second's median. In [alternated runs](../journal/log-group-commit.md#job-shards) on the same hosts, the median second's P99 was 270 to 969 ms with the preceding engine and 309 to 1,827 ms with this one,
+The bound is computed from each second's median. In [alternated runs](log-group-commit.md#job-shards) on the same hosts, the median second's P99 was 270 to 969 ms with the preceding engine and 309 to 1,827 ms with this one,
 in the order of a network probe's delay. That neither shows nor excludes a difference between them.
 
 ### Earlier commits
@@ -77,7 +79,7 @@ These steps are one reading of `job status` in the run of `5d37a41`, each for th
 | P50 | 78 | 4 | 7 | 0 | 4 | 0 | 21 | 5 |
 | P99 | 119 | 17 | 55 | 1 | 11 | 1 | 67 | 9 |
 
-The operators take about 1 ms; the rest is the 50 ms of `max_out_of_orderness` and waiting for the slowest path. A prototype that shows rows before their commit [gains 33 ms at P99](../journal/publish-before-commit.md), and also misses the goal.
+The operators take about 1 ms; the rest is the 50 ms of `max_out_of_orderness` and waiting for the slowest path. A prototype that shows rows before their commit [gains 33 ms at P99](publish-before-commit.md), and also misses the goal.
 In the earlier runs, workers used 14 to 16 of their 120 cores, and log nodes 23 of 144.
 
 ### One worker per host
@@ -94,7 +96,7 @@ A failed node returns after 6 s. From the row with spare slots on, there are 15 
 Of its 3,360M events, 525 were late, and every acknowledged record was found. Eight of the nine recounts were exact. The ninth, for a quarter of the cards, was too slow: it had found no violation when retention
 overtook it at about second 715.
 
-Catch-up as [defined](verification.md#measures), to a latency of 250 ms, never ended, because P99 between the faults was about 400 ms. The table gives the **drain time**
+Catch-up as [defined](../docs/verification.md#measures), to a latency of 250 ms, never ended, because P99 between the faults was about 400 ms. The table gives the **drain time**
 instead: from the fault to the first second after the peak whose P99 is below 1 s. A dash means that P99 stayed below 1 s. Without a fault, a typical second's stall is 0.1 to 0.2 s.
 
 | fault | stall (s) | goal | drain time (s) | catch-up goal |
@@ -132,7 +134,7 @@ Most faults were repeated on the current code, with full state and no spare slot
 | log leader paused | 1.32, 1.96, 1.99 | 3, 4, 13 |
 | growing back: the longest stall in the 24 s after a killed worker's restart | **0.42**, **0.98**, **1.10** | |
 
-A new coordinator was active 0.4 to 0.5 s after each kill; the rest of that stall was not traced. The drain rate of a large backlog is limited by the [appends through the slowest log hosts](../journal/backlog.md).
+A new coordinator was active 0.4 to 0.5 s after each kill; the rest of that stall was not traced. The drain rate of a large backlog is limited by the [appends through the slowest log hosts](backlog.md).
 
 ## Standby copies on 16 workers
 
@@ -177,4 +179,4 @@ These faults were measured only on older commits, whose runs were exact:
 | a log host destroyed; while its replicas are rebuilt ([series](figures/hosts-small-replacement.csv)) | `d012841` | 2.4; 1.5 |
 | a coordinator destroyed and replaced; it later led | `d012841` | 0.3 |
 
-[journal/several-hosts.md](../journal/several-hosts.md) records what these runs found and what was tried.
+[journal/several-hosts.md](several-hosts.md) records what these runs found and what was tried.
