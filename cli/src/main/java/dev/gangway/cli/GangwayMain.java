@@ -1,5 +1,6 @@
 package dev.gangway.cli;
 
+import dev.gangway.cli.bridge.BridgeCommand;
 import dev.gangway.cli.chaos.ChaosCommand;
 import dev.gangway.cli.cluster.ClusterCommand;
 import dev.gangway.cli.cluster.NodeCommand;
@@ -65,6 +66,7 @@ public final class GangwayMain {
         groups.put("cluster", ClusterCommand.class);
         groups.put("topic", TopicCommand.class);
         groups.put("job", JobCommand.class);
+        groups.put("bridge", BridgeCommand.class);
         groups.put("node", NodeCommand.class);
         groups.put("tls", TlsCommand.class);
         groups.put("chaos", ChaosCommand.class);

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest {
@@ -43,6 +44,22 @@ class ProducerTest {
         assertThat(produceBatch(0, 0, 2)).isEqualTo(first);
         assertThat(produceBatch(0, 6, 1).baseOffset()).isEqualTo(49);
         assertThat(produceBatch(0, 0, 2).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+    }
+
+    @Test
+    void appendsAConditionalBatchOnlyAtItsExpectedOffset() {
+        cluster.produceBatches(0, 3);
+        assertThat(Stream.of(2, 4, 3, 3, 5)
+                        .map(offset -> cluster.produceBatch(
+                                        1,
+                                        0,
+                                        TestBatches.createBatch(-1, -1, -1, 2, 0, 0, 0)
+                                                .setLong(RecordBatches.BASE_OFFSET_OFFSET, offset)
+                                                .setShort(
+                                                        RecordBatches.ATTRIBUTES_OFFSET,
+                                                        RecordBatches.EXPECTED_OFFSET_FLAG))
+                                .baseOffset()))
+                .containsExactly(-1L, -1L, 3L, -1L, 5L);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.log.ProgressHeader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -91,7 +92,8 @@ final class TopicConsumer {
     }
 
     private void printRecord(ConsumerRecord<byte[], byte[]> record, ValueCodec codec, PrintWriter stdout) {
-        if (printedCount == maxRecordCount) {
+        boolean onlyProgress = record.value() == null && record.headers().lastHeader(ProgressHeader.NAME) != null;
+        if (printedCount == maxRecordCount || onlyProgress) {
             return;
         }
         try {

@@ -167,7 +167,7 @@ final class JobDefinitions {
         if (!JobSwitches.hasStarted(job)) {
             return stage;
         }
-        return spec.source().mode() == JobSpec.Mode.LIVE
+        return spec.source().mode() != JobSpec.Mode.BACKFILL
                 ? stage.replaceHistory(stage.historyStart(), true)
                 : stage.replaceHistory(JobDefinition.Stage.NEXT_SWITCH, false);
     }

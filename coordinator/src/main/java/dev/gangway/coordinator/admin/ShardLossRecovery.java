@@ -164,7 +164,7 @@ final class ShardLossRecovery {
     }
 
     private void rewindCheckpoints(Job job, Map<Integer, Long> endOffsets) {
-        long minWatermark = job.spec().source().mode() == JobSpec.Mode.LIVE
+        long minWatermark = job.spec().source().mode() != JobSpec.Mode.BACKFILL
                 ? Math.max(job.committed().watermark(), job.progress().visibleWatermark()) + UNCOMMITTED_RESULTS_MS
                 : Watermarks.MIN;
         Map<Integer, InputLoss> lossesByPartition = new TreeMap<>();

@@ -158,7 +158,7 @@ public final class AttemptMetrics {
     }
 
     private boolean followsWallClock(long watermark) {
-        return deployment.spec().source().mode() == JobSpec.Mode.LIVE && watermark > 0;
+        return deployment.spec().source().mode() != JobSpec.Mode.BACKFILL && watermark > 0;
     }
 
     private JobStatus.WatermarkHolder describeHolder(int memberIndex, MemberMetrics metrics) {

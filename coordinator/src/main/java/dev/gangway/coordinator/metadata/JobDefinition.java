@@ -141,6 +141,6 @@ public record JobDefinition(
                 timeMs,
                 parentId,
                 removedStages,
-                spec.source().mode() == JobSpec.Mode.LIVE);
+                spec.source().mode() != JobSpec.Mode.BACKFILL);
     }
 }

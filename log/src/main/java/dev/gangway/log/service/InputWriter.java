@@ -122,8 +122,12 @@ final class InputWriter {
                             batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
                 case NEXT -> {
                     long baseOffset = state.getPartitions().getNextOffset(slot);
-                    writeBatch(entry, connectionId, batch, baseOffset, timeMs);
-                    answers.add(new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
+                    if (expectsOtherOffset(batch.data(), baseOffset)) {
+                        answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
+                    } else {
+                        writeBatch(entry, connectionId, batch, baseOffset, timeMs);
+                        answers.add(new Answer(batch.callback(), new ProduceResult(Status.OK, baseOffset, timeMs)));
+                    }
                 }
             }
         }
@@ -132,6 +136,12 @@ final class InputWriter {
         // A refusal waits too: a deposed leader lacks the batches that its successor has accepted.
         leader.awaitCommit(committed -> answers.forEach(
                 answer -> answer.callback.accept(committed ? answer.result : createRefusal(Status.NOT_LEADER))));
+    }
+
+    private static boolean expectsOtherOffset(ByteBuf batch, long baseOffset) {
+        int index = batch.readerIndex();
+        return (batch.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & RecordBatches.EXPECTED_OFFSET_FLAG) != 0
+                && batch.getLong(index + RecordBatches.BASE_OFFSET_OFFSET) != baseOffset;
     }
 
     private void writeBatch(ByteBuf entry, long connectionId, ProducedBatch batch, long baseOffset, long timeMs) {
@@ -146,7 +156,8 @@ final class InputWriter {
         if (!closedProducerIds.isEmpty()) {
             closedProducerIds.remove(Long.valueOf(producerId));
         }
-        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET) & ~RecordBatches.LEADER_FLAGS)
+        int attributes = (entry.getShort(index + RecordBatches.ATTRIBUTES_OFFSET)
+                        & ~(RecordBatches.LEADER_FLAGS | RecordBatches.EXPECTED_OFFSET_FLAG))
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
         int baseSequence = entry.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         attributes |= producers.recordAppend(producerId, baseSequence, connectionId, partition, timeMs);

@@ -1,6 +1,9 @@
 package dev.gangway.operators.format;
 
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * A reusable cursor over the records of a Kafka record batch. Invalid framing throws {@link MalformedDataException}.
@@ -8,6 +11,8 @@ import dev.gangway.protocol.log.RecordBatches;
 public final class RecordCursor {
     /** The zigzag form of -1. */
     private static final byte NULL_LENGTH = 1;
+
+    private static final byte[] PROGRESS_HEADER_NAME = ProgressHeader.NAME.getBytes(StandardCharsets.US_ASCII);
 
     private final ByteReader records = new ByteReader();
     private final ByteReader record = new ByteReader();
@@ -88,6 +93,27 @@ public final class RecordCursor {
         long valueLengthField = record.readZigzag();
         valueOffset = record.skipBytes(valueLengthField == -1 ? 0 : valueLengthField);
         valueLength = (int) valueLengthField;
+    }
+
+    /** The value of the current record's last {@link ProgressHeader}, or {@link ProgressHeader#NONE}. */
+    public long readProgressMs() {
+        byte[] array = records.getArray();
+        int start = valueOffset + Math.max(valueLength, 0);
+        long progressMs = ProgressHeader.NONE;
+        try {
+            record.wrapArray(array, start, records.getPosition() - start);
+            for (long headerCount = record.readZigzag(); headerCount > 0; headerCount--) {
+                int nameOffset = record.skipPrefixedBytes();
+                boolean matches = Arrays.equals(
+                        array, nameOffset, record.getPosition(), PROGRESS_HEADER_NAME, 0, PROGRESS_HEADER_NAME.length);
+                long length = record.readZigzag();
+                int offset = record.skipBytes(length == -1 ? 0 : length);
+                progressMs = matches ? ProgressHeader.parseValue(array, offset, (int) length) : progressMs;
+            }
+            return progressMs;
+        } catch (MalformedDataException e) {
+            return ProgressHeader.NONE;
+        }
     }
 
     public byte[] getArray() {

@@ -6,6 +6,7 @@ import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.log.BatchDecompressor;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result. */
+/** Splits a record batch into values for the classifier. Every offset of the batch yields exactly one result, unless it only has a bridge's progress. */
 final class BatchReader {
     private static final int MAX_REQUESTED_IDS = 64;
 
@@ -140,6 +141,12 @@ final class BatchReader {
                     classifier.reportMalformed(state, offset, "undecodable record: " + e.getDetail());
                 }
                 continue;
+            }
+            if (offset == endOffset - 1 || cursor.getValueLength() < 0) {
+                summary.setBridgeProgressMs(cursor.readProgressMs());
+                if (cursor.getValueLength() < 0 && summary.getBridgeProgressMs() != ProgressHeader.NONE) {
+                    continue;
+                }
             }
             if (offset >= state.nextOffset) {
                 classifier.classifyRecord(state, offset, appendTimeMs, cursor, summary);

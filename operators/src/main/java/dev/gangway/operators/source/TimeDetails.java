@@ -14,9 +14,9 @@ final class TimeDetails {
         expiryName = job.deduplicate() == null
                 ? Duration.ofMillis(JobSpec.MAX_DURATION_MS).toDays() + " days"
                 : "deduplicate.retention";
-        expiredAdvice = job.source().mode() == JobSpec.Mode.LIVE
-                ? "for historical data, use source.mode: backfill"
-                : "a newly submitted backfill accepts any order";
+        expiredAdvice = job.source().mode() == JobSpec.Mode.BACKFILL
+                ? "a newly submitted backfill accepts any order"
+                : "for historical data, use source.mode: backfill";
     }
 
     String describeFuture(long eventTimeMs, long appendTimeMs) {

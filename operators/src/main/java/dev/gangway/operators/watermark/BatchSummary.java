@@ -2,6 +2,7 @@ package dev.gangway.operators.watermark;
 
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.ProducerGaps;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
@@ -13,6 +14,7 @@ public final class BatchSummary {
     private int recentRecordCount;
     private long oldestRecentTimeMs;
     private long newestTimeMs;
+    private long bridgeProgressMs;
 
     /**
      * Begins a batch.
@@ -29,6 +31,7 @@ public final class BatchSummary {
         recentRecordCount = 0;
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
+        bridgeProgressMs = ProgressHeader.NONE;
     }
 
     public void addEventTime(long eventTimeMs, long watermark) {
@@ -37,6 +40,15 @@ public final class BatchSummary {
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
+    }
+
+    public void setBridgeProgressMs(long progressMs) {
+        bridgeProgressMs = Math.min(progressMs, appendTimeMs);
+    }
+
+    /** The {@link ProgressHeader} of the last record, at most the append time; or {@link ProgressHeader#NONE}. */
+    public long getBridgeProgressMs() {
+        return bridgeProgressMs;
     }
 
     public long getProducerId() {

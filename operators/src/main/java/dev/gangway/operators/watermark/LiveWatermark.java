@@ -6,6 +6,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stays {@code max_out_of_orderness} behind the log's clock, the start of each {@linkplain FaultHolds fault's hold} and
- * each {@linkplain ProducerHold producer's hold}. journal/watermark-holds.md compares the alternatives.
+ * each {@linkplain ProducerHold producer's hold}. journal/watermark-holds.md compares the alternatives. After a batch with a
+ * {@link ProgressHeader}, it follows that progress instead.
  *
  * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound
  * computed by {@link #advanceClock} only grows with the clock, because holds only advance or expire, and the bound is always
@@ -32,6 +34,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     private long watermark = Watermarks.MIN;
     private long clockMs = Watermarks.MIN;
+    private long bridgeProgressMs = ProgressHeader.NONE;
     /** Whether {@code producers} is not empty, and all are steady. The clock alone does not change it. */
     private boolean allSteady;
 
@@ -53,6 +56,9 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public @Nullable WatermarkHold describeHold() {
+        if (bridgeProgressMs != ProgressHeader.NONE) {
+            return BridgedWatermark.describeHold(bridgeProgressMs, clockMs);
+        }
         ProducerHold producer = findSlowestProducer(faults.limitClockMs(clockMs, allSteady));
         return producer == null ? faults.describeHold(clockMs, allSteady) : producer.describeHold(clockMs);
     }
@@ -61,6 +67,10 @@ public final class LiveWatermark implements PartitionWatermark {
     public void advanceClock(long newClockMs) {
         clockMs = Math.max(clockMs, newClockMs);
         faults.removeExpiredHolds(clockMs);
+        if (bridgeProgressMs != ProgressHeader.NONE) {
+            watermark = Math.max(watermark, bridgeProgressMs - source.maxOutOfOrdernessMs());
+            return;
+        }
         long boundMs = faults.limitClockMs(clockMs, allSteady);
         ProducerHold producer = findSlowestProducer(boundMs);
         boundMs = Math.max(
@@ -85,6 +95,10 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void observeBatch(BatchSummary batch) {
+        bridgeProgressMs = batch.getBridgeProgressMs();
+        if (bridgeProgressMs != ProgressHeader.NONE) {
+            return;
+        }
         long faultStartMs = faults.getEarliestStartMs();
         ProducerHold sender = null;
         for (int index = producers.size() - 1; index >= 0; index--) {
@@ -161,6 +175,7 @@ public final class LiveWatermark implements PartitionWatermark {
     public void writeState(ByteWriter output) {
         output.writeZigzag(watermark);
         output.writeZigzag(clockMs);
+        output.writeZigzag(bridgeProgressMs);
         faults.writeState(output);
         output.writeVarint(producers.size());
         for (ProducerHold producer : producers) {
@@ -172,6 +187,7 @@ public final class LiveWatermark implements PartitionWatermark {
     public void readState(ByteReader input, int stateVersion, long committedWatermark) {
         watermark = input.readZigzag();
         clockMs = input.readZigzag();
+        bridgeProgressMs = input.readZigzag();
         faults.readState(input);
         for (long count = input.readVarint(); count > 0; count--) {
             producers.add(new ProducerHold(source, input, clockMs));

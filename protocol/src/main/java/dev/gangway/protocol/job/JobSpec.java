@@ -141,7 +141,10 @@ public record JobSpec(
 
     public enum Mode {
         LIVE,
-        BACKFILL
+        BACKFILL,
+
+        /** As {@link #LIVE}, but the watermark follows the bridge that writes the topic, and never the clock. */
+        BRIDGED
     }
 
     public enum Emit {

@@ -42,6 +42,9 @@ public final class RecordBatches {
      */
     public static final int CONTINUOUS_PRODUCER_FLAG = 0x0400;
 
+    /** Set by a producer, and not stored: the batch is appended only if its partition ends at its base offset. */
+    public static final int EXPECTED_OFFSET_FLAG = 0x0200;
+
     /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 also used 0x2000 and 0x1000. */
     public static final int LEADER_FLAGS = 0x7c00;
 

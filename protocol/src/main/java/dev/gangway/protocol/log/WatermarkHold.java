@@ -6,14 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What keeps a partition's watermark more than {@code max_out_of_orderness} behind the log's clock.
  *
- * @param cause a {@link Fault} in lowercase, {@link #STEADY_PRODUCER} or {@link #BACKLOG}
- * @param sinceMs the log's clock when the fault began, or the time of the producer's newest record
- * @param producerId null for a fault
+ * @param cause a {@link Fault} in lowercase, {@link #STEADY_PRODUCER}, {@link #BACKLOG} or {@link #BRIDGE}
+ * @param sinceMs the log's clock when the fault began, the time of the producer's newest record, or the bridge's progress
+ * @param producerId null for a fault or a bridge
  */
 public record WatermarkHold(
         String cause, long sinceMs, @Nullable Long producerId) {
     public static final String STEADY_PRODUCER = "steady_producer";
     public static final String BACKLOG = "backlog";
+    public static final String BRIDGE = "bridge";
 
     public static WatermarkHold createForFault(Fault fault, long sinceMs) {
         return new WatermarkHold(fault.name().toLowerCase(Locale.ROOT), sinceMs, null);
@@ -21,6 +22,9 @@ public record WatermarkHold(
 
     /** What the watermark waits for, as the object of a sentence. */
     public String describeWait() {
+        if (cause.equals(BRIDGE)) {
+            return "the bridge that writes the topic";
+        }
         if (producerId != null) {
             return (cause.equals(BACKLOG) ? "the backlog of producer " : "steady producer ") + producerId;
         }

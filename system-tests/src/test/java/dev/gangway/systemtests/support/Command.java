@@ -97,6 +97,14 @@ public final class Command implements AutoCloseable {
         return Files.readString(stdoutFile);
     }
 
+    public String readStderr() throws IOException {
+        return Files.readString(stderrFile);
+    }
+
+    public void sendSignal(String signal) throws IOException {
+        runProgram("sh", "-c", "kill -" + signal + " " + process.pid()).requireExitCode(0);
+    }
+
     @Override
     public void close() throws IOException {
         process.descendants().forEach(ProcessHandle::destroyForcibly);

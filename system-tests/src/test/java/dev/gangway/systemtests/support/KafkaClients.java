@@ -2,6 +2,7 @@ package dev.gangway.systemtests.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.kafka.TopicReader;
 import dev.gangway.verifier.recount.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,11 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Stock Kafka clients for one cluster. */
-public record KafkaClients(String bootstrapServers) {
+public record KafkaClients(String bootstrapServers, Map<String, Object> securityProperties) {
+    public KafkaClients(String bootstrapServers) {
+        this(bootstrapServers, Map.of());
+    }
+
     public KafkaProducer<byte[], byte[]> createProducer(Map<String, Object> properties) {
         return new KafkaProducer<>(addServers(properties), new ByteArraySerializer(), new ByteArraySerializer());
     }
@@ -70,13 +75,7 @@ public record KafkaClients(String bootstrapServers) {
                         .as("time while reading %s", topics)
                         .isLessThan(deadlineMs);
                 for (var record : consumer.poll(Duration.ofMillis(100))) {
-                    records.add(new LogRecord(
-                            record.topic(),
-                            record.partition(),
-                            record.offset(),
-                            record.timestamp(),
-                            record.key(),
-                            record.value()));
+                    records.add(TopicReader.convertRecord(record));
                 }
             }
             return records;
@@ -112,6 +111,7 @@ public record KafkaClients(String bootstrapServers) {
 
     private Map<String, Object> addServers(Map<String, Object> properties) {
         Map<String, Object> merged = new HashMap<>(properties);
+        merged.putAll(securityProperties);
         merged.put("bootstrap.servers", bootstrapServers);
         return merged;
     }

@@ -2,6 +2,7 @@ package dev.gangway.verifier.kafka;
 
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /** Reads a share of one topic's partitions from their beginning, in steps that keep them aligned in time. */
 public final class TopicReader implements AutoCloseable {
@@ -91,13 +93,7 @@ public final class TopicReader implements AutoCloseable {
     private boolean deliverRecords(TopicPartition partition, Cursor cursor, long timeMs) {
         while (cursor.records.hasNext() && cursor.nextOffset < cursor.endOffset) {
             ConsumerRecord<byte[], byte[]> record = cursor.records.next();
-            long recordTimeMs = handler.applyAsLong(new LogRecord(
-                    record.topic(),
-                    record.partition(),
-                    record.offset(),
-                    record.timestamp(),
-                    record.key(),
-                    record.value()));
+            long recordTimeMs = handler.applyAsLong(convertRecord(record));
             cursor.timeMs = Math.max(cursor.timeMs, Math.min(recordTimeMs, Recount.END_MS - 1));
             cursor.nextOffset = record.offset() + 1;
         }
@@ -112,6 +108,21 @@ public final class TopicReader implements AutoCloseable {
         }
         cursor.isPaused = !isActive;
         return isActive;
+    }
+
+    public static LogRecord convertRecord(ConsumerRecord<byte[], byte[]> record) {
+        Header progress = record.value() == null ? record.headers().lastHeader("gangway.progress") : null;
+        boolean isOnlyProgress = progress != null
+                && progress.value() != null
+                && new String(progress.value(), StandardCharsets.US_ASCII).matches("[0-9]{1,18}");
+        return new LogRecord(
+                record.topic(),
+                record.partition(),
+                record.offset(),
+                record.timestamp(),
+                record.key(),
+                record.value(),
+                isOnlyProgress);
     }
 
     private ConsumerRecords<byte[], byte[]> pollRecords() {

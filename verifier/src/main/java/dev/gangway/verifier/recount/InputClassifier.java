@@ -82,7 +82,7 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
-        if (record.timestampMs() >= readFromMs) {
+        if (record.timestampMs() >= readFromMs && !record.isOnlyProgress()) {
             classifyRecord(record, valueHash, partition);
         }
         return source.isBackfill() ? partition.minWatermarkMs : record.timestampMs();

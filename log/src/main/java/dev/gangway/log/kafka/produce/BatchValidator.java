@@ -25,7 +25,8 @@ public final class BatchValidator {
     public static final int MAX_BATCH_BYTES = (1 << 20) + RecordBatches.LENGTH_PREFIX_BYTES;
 
     private static final int TRANSACTION_FLAGS = 0x30;
-    private static final int ALLOWED_ATTRIBUTES = RecordBatches.COMPRESSION_MASK | RecordBatches.LOG_APPEND_TIME_FLAG;
+    private static final int ALLOWED_ATTRIBUTES =
+            RecordBatches.COMPRESSION_MASK | RecordBatches.LOG_APPEND_TIME_FLAG | RecordBatches.EXPECTED_OFFSET_FLAG;
 
     /** Bounds the time that one request takes. */
     private static final int MAX_DECOMPRESSED_REQUEST_BYTES = 32 << 20;

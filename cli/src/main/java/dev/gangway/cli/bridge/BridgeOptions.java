@@ -1,0 +1,69 @@
+package dev.gangway.cli.bridge;
+
+import dev.gangway.cli.cluster.ClusterTarget;
+import dev.gangway.cli.command.CommandException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.common.utils.Utils;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments of both directions. */
+final class BridgeOptions {
+    /** Lets a bridge leave a paused log node soon. */
+    private static final int GANGWAY_REQUEST_TIMEOUT_MS = 3_000;
+
+    private static final int GANGWAY_API_TIMEOUT_MS = 10_000;
+
+    enum StartPosition {
+        EARLIEST,
+        LATEST
+    }
+
+    @Parameters(index = "0", paramLabel = "SOURCE", description = "The topic to read.")
+    String sourceTopic;
+
+    @Parameters(index = "1", paramLabel = "TARGET", description = "The topic to write. It is created if it is missing.")
+    String targetTopic;
+
+    @Option(
+            names = "--kafka-config",
+            paramLabel = "FILE",
+            required = true,
+            description = "The properties of a Java Kafka client: bootstrap.servers, and any TLS and SASL settings.")
+    private Path kafkaConfigFile;
+
+    @Option(
+            names = "--from",
+            paramLabel = "POSITION",
+            description = "Where the first run starts: earliest (default) or latest.")
+    StartPosition startPosition = StartPosition.EARLIEST;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "Continue although source records, or the stored position, were deleted.")
+    boolean acceptDataLoss;
+
+    @Mixin
+    private ClusterTarget cluster;
+
+    Endpoint openKafka(String topic) throws IOException {
+        Map<String, Object> config =
+                Utils.propsToMap(Utils.loadProps(kafkaConfigFile.toRealPath().toString()));
+        if (!config.containsKey(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)) {
+            throw CommandException.createUsageError(kafkaConfigFile + " must set bootstrap.servers");
+        }
+        return new Endpoint("Kafka", topic, config);
+    }
+
+    Endpoint openGangway(String topic) throws IOException {
+        Map<String, Object> config = cluster.createKafkaConfig(cluster.createClient());
+        config.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, GANGWAY_REQUEST_TIMEOUT_MS);
+        config.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, GANGWAY_REQUEST_TIMEOUT_MS);
+        config.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, GANGWAY_API_TIMEOUT_MS);
+        return new Endpoint("Gangway", topic, config);
+    }
+}

@@ -1,0 +1,126 @@
+package dev.gangway.cli.bridge;
+
+import dev.gangway.cli.command.CommandException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+
+/** One side of a bridge: a topic, and the clients of its cluster. */
+final class Endpoint implements AutoCloseable {
+    private static final int MAX_POLL_RECORDS = 20_000;
+
+    private final String clusterName;
+    private final String topic;
+    private final Map<String, Object> config;
+    private final Admin admin;
+
+    Endpoint(String clusterName, String topic, Map<String, Object> config) {
+        this.clusterName = clusterName;
+        this.topic = topic;
+        this.config = config;
+        try {
+            admin = Admin.create(config);
+        } catch (KafkaException error) {
+            throw CommandException.createUsageError(
+                    "cannot create a client of " + clusterName + ": " + Sessions.describeError(error));
+        }
+    }
+
+    String getTopic() {
+        return topic;
+    }
+
+    Map<String, Object> copyConfig() {
+        return new HashMap<>(config);
+    }
+
+    /** The consumer belongs to no group, reads committed records, and never resets its offsets. */
+    KafkaConsumer<byte[], byte[]> createConsumer() {
+        Map<String, Object> consumerConfig = copyConfig();
+        consumerConfig.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        consumerConfig.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
+        consumerConfig.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        consumerConfig.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        consumerConfig.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+        consumerConfig.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        return new KafkaConsumer<>(consumerConfig, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    TopicDescription describeTopic() {
+        return describeTopic(topic);
+    }
+
+    private TopicDescription describeTopic(String name) {
+        try {
+            return Objects.requireNonNull(
+                    waitForResult(admin.describeTopics(List.of(name)).allTopicNames())
+                            .get(name));
+        } catch (UnknownTopicOrPartitionException error) {
+            throw new UnknownTopicOrPartitionException(clusterName + " has no topic=" + name);
+        }
+    }
+
+    /** An existing topic needs no permission to create one. */
+    TopicDescription createMissingTopic(String name, int partitionCount, Map<String, String> topicConfig) {
+        try {
+            return describeTopic(name);
+        } catch (UnknownTopicOrPartitionException missing) {
+            NewTopic newTopic = new NewTopic(name, Optional.of(partitionCount), Optional.empty()).configs(topicConfig);
+            waitForResult(admin.createTopics(List.of(newTopic)).all());
+            return describeTopic(name);
+        }
+    }
+
+    /** The end offsets include open transactions. */
+    Map<TopicPartition, ListOffsetsResultInfo> fetchEndOffsets(TopicDescription description) {
+        Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
+        listPartitions(description).forEach(partition -> specs.put(partition, OffsetSpec.latest()));
+        return waitForResult(admin.listOffsets(specs).all());
+    }
+
+    static List<TopicPartition> listPartitions(TopicDescription description) {
+        return IntStream.range(0, description.partitions().size())
+                .mapToObj(index -> new TopicPartition(description.name(), index))
+                .toList();
+    }
+
+    private <T> T waitForResult(KafkaFuture<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException error) {
+            throw new InterruptException(error);
+        } catch (ExecutionException error) {
+            throw error.getCause() instanceof UnknownTopicOrPartitionException missing
+                    ? missing
+                    : new KafkaException("a request to " + clusterName + " failed", error.getCause());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "topic=" + topic + " of " + clusterName;
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.gangway.cli.bridge;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives the producers of a Kafka topic time to retry after a fault, as the log's own holds do. Holds overlap and do not
+ * extend each other, so a series of faults delays progress without stopping it. Times are monotonic milliseconds.
+ */
+final class RetryHolds {
+    /** The progress while nothing is known about the time before the bridge's start. */
+    static final long NO_PROGRESS = Long.MIN_VALUE;
+
+    /** A shorter delay of a probe is not a fault. */
+    private static final long MAX_PROBE_DELAY_MS = 200;
+
+    private final long intervalMs;
+    private final long retryTimeoutMs;
+    private final List<Hold> holds = new ArrayList<>();
+    private long previousStartMs = NO_PROGRESS;
+    private long previousEndMs;
+
+    private record Hold(long progressMs, long expiryMs) {}
+
+    RetryHolds(long intervalMs, long retryTimeoutMs) {
+        this.intervalMs = intervalMs;
+        this.retryTimeoutMs = retryTimeoutMs;
+    }
+
+    /**
+     * Returns the progress that the end offsets of a successful probe cover.
+     *
+     * @param afterFault whether a leader has changed or a probe has failed since the previous successful one
+     */
+    long observeProbe(long startMs, long endMs, boolean afterFault) {
+        long delayMs = endMs - previousEndMs - intervalMs;
+        if (afterFault || previousStartMs == NO_PROGRESS) {
+            holds.add(new Hold(previousStartMs, endMs + retryTimeoutMs));
+        } else if (delayMs > MAX_PROBE_DELAY_MS) {
+            holds.add(new Hold(previousStartMs, endMs + Math.min(2 * delayMs, retryTimeoutMs)));
+        }
+        previousStartMs = startMs;
+        previousEndMs = endMs;
+        holds.removeIf(hold -> hold.expiryMs <= startMs);
+        return holds.stream().mapToLong(Hold::progressMs).reduce(startMs, Math::min);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.gangway.cli.bridge;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.log.ProgressHeader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+
+/**
+ * How far a source topic has been copied. It is stored in the target, atomically with the copied records, as the header
+ * {@value #HEADER}: the topic id, then {@code PARTITION:OFFSET} for each partition, separated by spaces.
+ */
+record SourcePosition(Uuid topicId, Map<Integer, Long> nextOffsets) {
+    static final String HEADER = "gangway.position";
+
+    /** {@code record} must have the header. */
+    static SourcePosition parseHeader(ConsumerRecord<?, ?> record) {
+        String text = new String(
+                Objects.requireNonNullElse(record.headers().lastHeader(HEADER).value(), new byte[0]), US_ASCII);
+        try {
+            String[] fields = text.split("[ :]", -1);
+            Map<Integer, Long> nextOffsets = new TreeMap<>();
+            for (int index = 1; index < fields.length; index += 2) {
+                nextOffsets.put(Integer.valueOf(fields[index]), Long.valueOf(fields[index + 1]));
+            }
+            return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
+            throw CommandException.createFailure("topic=" + record.topic() + " partition=" + record.partition()
+                    + " offset=" + record.offset() + " has an invalid header " + HEADER);
+        }
+    }
+
+    Header formatHeader() {
+        StringBuilder text = new StringBuilder(topicId.toString());
+        nextOffsets.forEach((partition, offset) ->
+                text.append(' ').append(partition).append(':').append(offset));
+        return new RecordHeader(HEADER, text.toString().getBytes(US_ASCII));
+    }
+
+    /** The headers of {@code record}, without those that an earlier bridge has added. */
+    static List<Header> copyHeaders(ConsumerRecord<?, ?> record) {
+        List<Header> headers = new ArrayList<>();
+        for (Header header : record.headers()) {
+            if (!header.key().equals(HEADER) && !header.key().equals(ProgressHeader.NAME)) {
+                headers.add(header);
+            }
+        }
+        return headers;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.gangway.cli.bridge;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all partitions of a source topic from their stored positions, and never skips a record unreported. */
+final class SourceReader implements AutoCloseable {
+    private static final long TOPIC_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private final Endpoint source;
+    private final TopicDescription topic;
+    private final BridgeOptions options;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Map<Integer, Long> nextOffsets = new TreeMap<>();
+    private long lastCheckNs = System.nanoTime();
+
+    SourceReader(Endpoint source, TopicDescription topic, BridgeOptions options) {
+        this.source = source;
+        this.topic = topic;
+        this.options = options;
+        consumer = source.createConsumer();
+    }
+
+    /**
+     * A partition that its stored position lacks was added later, so it starts at its first record.
+     *
+     * @param findPosition returns the stored position that covers a source partition, or null before the first write
+     */
+    void seekPositions(IntFunction<@Nullable SourcePosition> findPosition) {
+        List<TopicPartition> partitions = Endpoint.listPartitions(topic);
+        consumer.assign(partitions);
+        for (TopicPartition partition : partitions) {
+            SourcePosition stored = findPosition.apply(partition.partition());
+            boolean sameTopic = stored != null && stored.topicId().equals(topic.topicId());
+            if (stored != null && !sameTopic) {
+                Sessions.reportLoss(
+                        options,
+                        source + " has id=" + topic.topicId() + ", but the target holds a copy of a topic with id="
+                                + stored.topicId());
+            }
+            Long offset = stored != null && sameTopic ? stored.nextOffsets().get(partition.partition()) : null;
+            if (offset != null) {
+                consumer.seek(partition, offset);
+            } else if (stored == null && options.startPosition == BridgeOptions.StartPosition.LATEST) {
+                consumer.seekToEnd(List.of(partition));
+            } else {
+                consumer.seekToBeginning(List.of(partition));
+            }
+        }
+        partitions.forEach(partition -> nextOffsets.put(partition.partition(), consumer.position(partition)));
+    }
+
+    /** Ends the session if the topic has gained partitions or was created again. */
+    ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {
+        if (System.nanoTime() - lastCheckNs > TOPIC_CHECK_INTERVAL_NS) {
+            TopicDescription current = source.describeTopic();
+            if (!current.topicId().equals(topic.topicId())
+                    || current.partitions().size() != nextOffsets.size()) {
+                throw new KafkaException("the id or the partition count of " + source + " has changed");
+            }
+            lastCheckNs = System.nanoTime();
+        }
+        try {
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+            records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next.offset()));
+            return records;
+        } catch (OffsetOutOfRangeException error) {
+            error.offsetOutOfRangePartitions().forEach(this::skipLostRecords);
+            return ConsumerRecords.empty();
+        }
+    }
+
+    private void skipLostRecords(TopicPartition partition, long offset) {
+        long startOffset =
+                Collections.min(consumer.beginningOffsets(List.of(partition)).values());
+        long endOffset = Collections.min(consumer.endOffsets(List.of(partition)).values());
+        Sessions.reportLoss(
+                options,
+                source + " has lost records at offset=" + offset + " of partition=" + partition.partition()
+                        + ", which now has the offsets from " + startOffset + " to " + endOffset);
+        long nextOffset = Math.max(startOffset, Math.min(offset, endOffset));
+        consumer.seek(partition, nextOffset);
+        nextOffsets.put(partition.partition(), nextOffset);
+    }
+
+    /** The position after the polled records. Later polls change it. */
+    SourcePosition getPosition() {
+        return new SourcePosition(topic.topicId(), Collections.unmodifiableMap(nextOffsets));
+    }
+
+    @Override
+    public void close() {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+}
