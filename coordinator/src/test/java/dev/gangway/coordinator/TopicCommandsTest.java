@@ -15,6 +15,7 @@ import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
+import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.OutputRetention;
@@ -160,6 +161,16 @@ class TopicCommandsTest {
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group-0"))
                         .offsets())
                 .isEqualTo(offsets);
+        List<GroupListing> page =
+                sendRequest(id -> new NodeMessage.ListGroups(id, "")).groups();
+        assertThat(page).hasSize(GroupListing.PAGE_SIZE);
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, "group-999"))
+                        .status())
+                .isEqualTo(Reply.Status.OK);
+        assertThat(sendRequest(id -> new NodeMessage.ListGroups(
+                                id, page.get(page.size() - 1).name()))
+                        .groups())
+                .hasSize(1_100 - GroupListing.PAGE_SIZE);
 
         String metadata = "x".repeat(ConsumerOffset.MAX_METADATA_LENGTH);
         List<ConsumerOffset> largeOffsets = IntStream.range(0, (512 << 10) / metadata.length())

@@ -2,7 +2,11 @@ package dev.gangway.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.protocol.control.GroupMembership;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +37,19 @@ class GroupMembershipsTest {
         assertThat(restored.findGroupMembership("group-" + GroupMemberships.MAX_GROUP_COUNT))
                 .isNull();
         assertThat(restored.findGroupMembership("group-1"))
+                .usingRecursiveComparison()
+                .isEqualTo(MEMBERSHIP);
+    }
+
+    @Test
+    void readsAMemberOfAnEarlierVersion() throws IOException {
+        ObjectMapper mapper = new CBORMapper();
+        ObjectNode stored = mapper.valueToTree(MEMBERSHIP);
+        ((ObjectNode) stored.at("/members/0"))
+                .put("subscription", new byte[] {3})
+                .remove(List.of("instanceId", "protocols"));
+        MetadataUpgrade.addMissingFields(stored, 2, Command.class);
+        assertThat(mapper.treeToValue(stored, GroupMembership.class))
                 .usingRecursiveComparison()
                 .isEqualTo(MEMBERSHIP);
     }
