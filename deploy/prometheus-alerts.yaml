@@ -2,12 +2,20 @@
 groups:
   - name: gangway
     rules:
+      - alert: GangwayResultsDelayed
+        # The cause may change during a delay, so it is in the summary and not among the alert's labels.
+        expr: gangway_job_results_delayed_seconds > 15 unless on (job_name) gangway_job_state{state="SUSPENDED"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The results of {{ $labels.job_name }} have been delayed for {{ $value | humanizeDuration }}:
+            {{ with printf "gangway_job_results_delay_cause{job_name=%q}" $labels.job_name | query }}{{ . | first | label "cause" }}{{ end }}.
       - alert: GangwayNoActiveCoordinator
         expr: absent(gangway_coordinator_leader == 1)
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No coordinator is active, so no job commits. `gangway cluster status` names what they wait for."
+          summary: "No coordinator is active, so it is unknown whether results are on time, and no failure is repaired. `gangway cluster status` names what they wait for."
       - alert: GangwayCoordinatorRecovering
         expr: gangway_coordinator_recovering == 1
         for: 2m
@@ -37,12 +45,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The P99 latency of {{ $labels.job_name }} is {{ $value | humanizeDuration }}."
-      - alert: GangwayWatermarkLagHigh
-        expr: gangway_job_watermark_lag_seconds > 5
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "The results of {{ $labels.job_name }} are {{ $value | humanizeDuration }} old. `gangway job status` names what holds the watermark."
       - alert: GangwayInputLagGrowing
         expr: gangway_job_input_lag_records > 1e6 and deriv(gangway_job_input_lag_records[2m]) > 0
         for: 2m
@@ -50,12 +52,11 @@ groups:
         annotations:
           summary: "{{ $labels.job_name }} reads more slowly than its input arrives."
       - alert: GangwayRecordsNotOnTime
-        # A resent copy is late as well, but is dropped without a report.
-        expr: (sum by (job_name) (rate(gangway_job_records_total{class!="on_time"}[5m])) - sum by (job_name) (rate(gangway_job_duplicates_total[5m]))) / sum by (job_name) (rate(gangway_job_records_total[5m])) > 0.001
+        expr: sum by (job_name) (rate(gangway_job_records_total{class!="on_time"}[5m])) / sum by (job_name) (rate(gangway_job_records_total[5m])) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Over 0.1% of the input of {{ $labels.job_name }} is late, expired, future or malformed, beyond its duplicates. See its exceptions topic."
+          summary: "Over 0.1% of the input of {{ $labels.job_name }} is late, expired, future or malformed. See its exceptions topic."
       - alert: GangwayBackpressure
         expr: gangway_job_backpressure_ratio > 0.5
         for: 5m

@@ -60,12 +60,12 @@ def format_usage(summary: dict[str, Any]) -> list[str]:
 
 
 def format_steps(metrics: dict[str, Any]) -> list[str]:
-    """The coordinator's split of the last 256 epochs. Engines before this metric report none."""
-    if not metrics or "step_latencies" not in metrics:
+    """The coordinator's split of the last 10 s. Engines before this metric report none."""
+    if not metrics or not metrics.get("step_latencies"):
         return []
     steps = {**metrics["step_latencies"], "close to commit": metrics["commit_latency"]}
     text = ", ".join(f"{name} {step['p50_ms']:.0f}/{step['p99_ms']:.0f}" for name, step in steps.items())
-    return [f"epoch {metrics['epoch_interval_ms']} ms, slowest {metrics['slowest_worker']}; P50/P99 ms: {text}"]
+    return [f"epoch {metrics['epoch_interval_ms']} ms, slowest {metrics['slowest_worker'] or 'none'}; P50/P99 ms: {text}"]
 
 
 def format_latency(summary: dict[str, Any]) -> list[str]:

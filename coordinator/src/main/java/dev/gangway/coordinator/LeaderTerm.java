@@ -90,7 +90,9 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         if (membership.getWitnesses().findRollback() != null) {
             return;
         }
-        store.proposeChanges(List.of(new Change.BeginTerm(loop.getRandom().nextLong())));
+        store.proposeChanges(List.of(
+                new Change.BeginTerm(loop.getRandom().nextLong()),
+                new Change.RecordLeader(config.nodeId(), clock.getWallClockMs())));
         store.proposeChanges(ClusterOrigin.planChanges(store.getProposed(), log.getIdentity(), loop.getRandom()));
         executor.reconcileExecutions();
     }

@@ -35,6 +35,7 @@ class WorkerFailureTest {
         JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 1);
         assertThat(job.workers()).contains("worker-8").doesNotContain("worker-3");
         assertThat(job.recentRestarts()).singleElement().satisfies(restart -> {
+            assertThat(restart.planned()).isFalse();
             assertThat(restart.node()).isEqualTo("worker-3");
             assertThat(restart.cause()).contains("closed its connection");
             assertThat(restart.stallMs()).isBetween(1L, 100L);

@@ -65,7 +65,8 @@ class RetentionTest {
                     producer.sendEvent(new Event(id, id, startMs + index * retentionMs / eventsPerPeriod));
                 }
                 JsonNode metrics = job.waitForCommit(startMs + retentionMs).path("metrics");
-                assertThat(metrics.path("retained_id_count").asLong()).isLessThanOrEqualTo(2L * eventsPerPeriod);
+                assertThat(metrics.path("retained_id_count").asLong(Long.MAX_VALUE))
+                        .isLessThanOrEqualTo(2L * eventsPerPeriod);
                 assertThat(measureLogBytes()).isLessThanOrEqualTo(DISK_LIMIT_BYTES);
             }
         }

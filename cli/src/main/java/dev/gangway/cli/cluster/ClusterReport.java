@@ -3,6 +3,7 @@ package dev.gangway.cli.cluster;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.gangway.cli.command.IncidentText;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.ClusterStatus;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of {@code cluster status}: the active coordinator's view, merged with what this host knows.
  *
+ * @param leaderAddress null if no coordinator is active
  * @param localNodes empty for a remote cluster
  * @param status null if no coordinator is active
  * @param error why {@code status} is null
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterReport(
         String bootstrapServers,
         List<Address> adminAddresses,
+        @Nullable Address leaderAddress,
         boolean usesTls,
         List<LocalNode> localNodes,
         @Nullable ClusterStatus status,
@@ -64,7 +67,7 @@ public record ClusterReport(
             summary.addRow("Waiting:", status.waitingFor());
         }
         status.warnings().forEach(warning -> summary.addRow("Warning:", warning));
-        return summary.addRow("Web page:", (usesTls ? "https://" : "http://") + adminAddresses.get(0) + "/")
+        return summary.addRow("Web page:", (usesTls ? "https://" : "http://") + leaderAddress + "/")
                 .addRow("Slots:", status.freeSlots() + " free of " + status.totalSlots())
                 .addRow(
                         "Shards:",
@@ -82,7 +85,7 @@ public record ClusterReport(
                     .filter(shard -> shard.detail() != null)
                     .forEach(shard -> text.append("\nshard " + shard.id() + ": " + shard.detail()));
         }
-        return text.toString();
+        return text + (status == null ? "" : IncidentText.formatIncidents(status.incidents()));
     }
 
     private List<MergedNode> mergeNodes() {

@@ -59,9 +59,16 @@ public final class ClusterTarget {
         if (directory != null && addresses == null) {
             return LocalCluster.openCluster(directory).createReport();
         }
-        var status = createClient().getClusterStatus();
+        AdminClient client = createClient();
+        var status = client.getClusterStatus();
         return new ClusterReport(
-                status.bootstrapServers(), listAdminAddresses(), findTlsFiles() != null, List.of(), status, null);
+                status.bootstrapServers(),
+                listAdminAddresses(),
+                client.findLeader(),
+                findTlsFiles() != null,
+                List.of(),
+                status,
+                null);
     }
 
     private List<Address> listAdminAddresses() throws IOException {

@@ -194,6 +194,12 @@ public final class LocalCluster {
         return new ClusterReport(
                 layout.getBootstrapServers(),
                 layout.listAdminAddresses(),
+                nodes.stream()
+                        .filter(node -> probe.status() != null
+                                && node.id().equals(probe.status().leaderId()))
+                        .map(NodeConfig::address)
+                        .findFirst()
+                        .orElse(null),
                 sslContext != null,
                 localNodes,
                 probe.status(),

@@ -7,6 +7,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobFileException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 
 /** The steps of the demo. */
 record Demo(VerifiedRun run) {
@@ -44,13 +45,15 @@ record Demo(VerifiedRun run) {
             }
             JobStatus job = run.getClient().getJobStatus(ExampleJob.NAME);
             JobMetrics metrics = job.metrics();
+            Double rate = metrics == null ? null : metrics.recordsPerSecond();
+            JobMetrics.Latency latency = metrics == null ? null : metrics.outputLatency();
             run.printStep(
-                    "  %-10s attempt %d  epoch %,6d  %,9.0f events/s  latency P50 %4.0f ms",
+                    "  %-10s attempt %d  epoch %,6d  %9s events/s  latency P50 %4s ms",
                     job.state(),
                     job.attempt(),
                     job.committedEpoch(),
-                    metrics == null ? 0 : metrics.recordsPerSecond(),
-                    metrics == null ? 0 : metrics.outputLatency().p50Ms());
+                    rate == null ? "?" : String.format(Locale.ROOT, "%,.0f", rate),
+                    latency == null ? "?" : Math.round(latency.p50Ms()));
         }
     }
 }

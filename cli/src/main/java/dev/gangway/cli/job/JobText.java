@@ -1,10 +1,14 @@
 package dev.gangway.cli.job;
 
+import dev.gangway.cli.command.IncidentText;
 import dev.gangway.cli.command.Table;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Timeliness;
 import dev.gangway.protocol.admin.UpdatePlan;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.job.ByteSize;
+import dev.gangway.protocol.job.Durations;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -12,9 +16,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The readable form of jobs. */
 final class JobText {
+    private static final String UNKNOWN = "unknown";
+
     private JobText() {}
 
     static String formatState(JobStatus job) {
@@ -56,21 +63,25 @@ final class JobText {
     }
 
     static String formatList(List<JobStatus> jobs) {
-        Table table = new Table("NAME", "STATE", "TASKS", "RESTARTS", "COMMITTED WATERMARK", "REASON");
+        Table table = new Table("NAME", "STATE", "RESULTS", "TASKS", "RESTARTS", "COMMITTED WATERMARK", "REASON");
         for (JobStatus job : jobs) {
             table.addRow(
                     job.name(),
                     job.state(),
+                    job.timeliness().formatSummary(),
                     job.runningTasks(),
                     job.restartCount(),
                     formatWatermark(job.committedWatermark()),
-                    job.reason());
+                    job.timeliness().state() == Timeliness.State.DELAYED
+                            ? job.timeliness().cause()
+                            : job.reason());
         }
         return table.toString();
     }
 
     static String formatStatus(JobStatus job) {
         Table summary = new Table()
+                .addRow("Results:", formatTimeliness(job.timeliness()))
                 .addRow("Job:", job.name())
                 .addRow("State:", formatState(job))
                 .addRow("Input topic:", job.inputTopic())
@@ -89,8 +100,11 @@ final class JobText {
             String wait = hold == null
                     ? ""
                     : ", which has waited since " + formatWatermark(hold.sinceMs()) + " for " + hold.describeWait();
-            summary.addRow("Watermark held by:", "partition " + holder.partition() + " on " + holder.worker() + wait);
+            summary.addRow(
+                    hold == null ? "Smallest watermark:" : "Watermark held by:",
+                    "partition " + holder.partition() + " on " + holder.worker() + wait);
         }
+        summary.addRow("Records:", formatTotals(job.totals()));
         if (job.metrics() != null) {
             addMetrics(summary, job.metrics());
         }
@@ -98,34 +112,48 @@ final class JobText {
         job.stages()
                 .forEach(stage -> stages.addRow(stage.kind(), stage.keyField(), stage.outputTopic(), stage.rowCount()));
         return summary + "\n\n" + stages + (job.copies().size() > 1 ? "\n\n" + formatCopies(job) : "")
-                + (job.recentRestarts().isEmpty() ? "" : "\n\n" + formatRestarts(job));
+                + (job.recentRestarts().isEmpty() ? "" : "\n\n" + formatRestarts(job))
+                + IncidentText.formatIncidents(job.incidents());
+    }
+
+    private static String formatTimeliness(Timeliness timeliness) {
+        Long lagMs = timeliness.lagMs();
+        return timeliness.formatSummary()
+                + (lagMs == null ? "" : ", " + Durations.formatApproximately(lagMs) + " behind the log's clock")
+                + (timeliness.cause().isEmpty() ? "" : ": " + timeliness.cause());
+    }
+
+    private static String formatTotals(RecordCounts totals) {
+        return String.format(
+                Locale.ROOT,
+                "%,d on time, %,d late, %,d expired, %,d future, %,d malformed; %,d duplicates",
+                totals.valid() - totals.late(),
+                totals.late(),
+                totals.expired(),
+                totals.future(),
+                totals.malformed(),
+                totals.duplicate());
+    }
+
+    private static String formatMeasurement(String format, @Nullable Number value) {
+        return value == null ? UNKNOWN : String.format(Locale.ROOT, format, value);
     }
 
     private static void addMetrics(Table summary, JobMetrics metrics) {
         JobMetrics.Latency latency = metrics.outputLatency();
+        Long stateBytes = metrics.stateBytes();
         summary.addRow(
                         "Input:",
-                        String.format(
-                                Locale.ROOT,
-                                "%,.0f records/s, lag %,d records",
-                                metrics.recordsPerSecond(),
-                                metrics.inputLag()))
-                .addRow(
-                        "Records:",
-                        String.format(
-                                Locale.ROOT,
-                                "%,d on time, %,d late, %,d expired, %,d future, %,d malformed; %,d duplicates",
-                                metrics.onTimeCount(),
-                                metrics.lateCount(),
-                                metrics.expiredCount(),
-                                metrics.futureCount(),
-                                metrics.malformedCount(),
-                                metrics.duplicateCount()))
+                        formatMeasurement("%,.0f", metrics.recordsPerSecond()) + " records/s, lag "
+                                + formatMeasurement("%,d records", metrics.inputLag()))
                 .addRow(
                         "Output latency:",
-                        String.format(Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
-                .addRow("Steps, P50/P99 ms:", formatSteps(metrics))
-                .addRow("State size:", ByteSize.formatBytes(metrics.stateBytes()));
+                        latency == null
+                                ? UNKNOWN
+                                : String.format(
+                                        Locale.ROOT, "P50 %.0f ms, P99 %.0f ms", latency.p50Ms(), latency.p99Ms()))
+                .addRow("Steps, P50/P99 ms:", metrics.stepLatencies().isEmpty() ? UNKNOWN : formatSteps(metrics))
+                .addRow("State size:", stateBytes == null ? UNKNOWN : ByteSize.formatBytes(stateBytes));
         if (metrics.coveringOutOfOrdernessMs() != null) {
             summary.addRow(
                     "Late events:",
@@ -161,10 +189,11 @@ final class JobText {
     }
 
     private static Table formatRestarts(JobStatus job) {
-        Table restarts = new Table("RESTART TIME", "NODE", "STALL", "PHASES (MS)", "CAUSE");
+        Table restarts = new Table("RESTART TIME", "KIND", "NODE", "STALL", "PHASES (MS)", "CAUSE");
         for (JobStatus.Restart restart : job.recentRestarts()) {
             restarts.addRow(
                     Instant.ofEpochMilli(restart.timeMs()),
+                    restart.planned() ? "planned" : "failure",
                     restart.node(),
                     restart.stallMs() == null ? null : restart.stallMs() + " ms",
                     restart.phases() == null ? null : restart.phases().formatDurations(),

@@ -24,6 +24,7 @@ import dev.gangway.coordinator.shard.ZoneWarnings;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
 import dev.gangway.protocol.admin.NodeStatus.State;
@@ -85,7 +86,10 @@ final class ClusterStatusReader {
                 shards,
                 rollback == null ? null : rollback.describeWait(),
                 listWarnings(metadata),
-                metadata.getLossRecords().getLastReport());
+                metadata.getLossRecords().getLastReport(),
+                metadata.getIncidents().incidents().stream()
+                        .filter(incident -> incident.kind() != Incident.Kind.DELAYED_RESULTS)
+                        .toList());
     }
 
     private List<String> listWarnings(Metadata metadata) {

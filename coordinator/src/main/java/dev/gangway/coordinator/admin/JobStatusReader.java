@@ -1,10 +1,12 @@
 package dev.gangway.coordinator.admin;
 
+import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptDriver;
 import dev.gangway.coordinator.execution.AttemptMetrics;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.LogWitnesses;
+import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Rollback;
@@ -12,6 +14,7 @@ import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.scheduling.CopyLags;
 import dev.gangway.coordinator.scheduling.MovePlanner;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
@@ -20,8 +23,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Describes jobs, from the committed metadata and their executions. */
 final class JobStatusReader {
@@ -29,10 +33,17 @@ final class JobStatusReader {
     private final JobExecutor executor;
     private final MovePlanner movePlanner;
     private final LogWitnesses witnesses;
+    private final TimelinessReader timelinessReader;
 
-    JobStatusReader(MetadataStore store, JobExecutor executor, MovePlanner movePlanner, LogWitnesses witnesses) {
+    JobStatusReader(
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            JobExecutor executor,
+            MovePlanner movePlanner) {
         this.store = store;
-        this.witnesses = witnesses;
+        witnesses = membership.getWitnesses();
+        timelinessReader = new TimelinessReader(clock, store, membership);
         this.executor = executor;
         this.movePlanner = movePlanner;
     }
@@ -57,6 +68,7 @@ final class JobStatusReader {
                 : job.findRunningDefinition().spec();
         return new JobStatus(
                 spec.name(),
+                timelinessReader.assessJob(job, leading, metrics),
                 leading.state(),
                 copies.size() > 1 && job.needsSlots() ? joinReasons(copyStatuses) : leading.reason(),
                 copies.stream()
@@ -78,13 +90,23 @@ final class JobStatusReader {
                         : job.definition().startMs(),
                 JobCoverage.describeCoverage(job, store.getCommitted().findFill(job)),
                 spec.source().topic(),
-                describeStages(spec, stageId -> metrics == null ? 0 : metrics.countRows(stageId)),
+                describeStages(spec, stageId -> metrics == null ? null : metrics.countRows(stageId)),
                 copyStatuses.stream().flatMap(copy -> copy.workers().stream()).toList(),
                 copyStatuses.stream().mapToLong(JobStatus.Copy::restartCount).sum(),
                 copies.size() > 1 ? mergeRestarts(copies) : job.history().recentRestarts(),
+                listIncidents(job),
+                store.getCommitted().findNewestCopy(job).progress().counts(),
                 metrics == null ? null : metrics.findWatermarkHolder(),
-                metrics == null ? null : metrics.summarizeMetrics(job),
+                metrics == null ? null : metrics.summarizeMetrics(job, timelinessReader.isInputAvailable(job)),
                 copyStatuses);
+    }
+
+    private List<Incident> listIncidents(Job job) {
+        return store.getCommitted().getIncidents().incidents().stream()
+                .filter(incident -> incident.kind() == Incident.Kind.DELAYED_RESULTS
+                        ? incident.subject().equals(job.spec().name()) && incident.startMs() >= job.submittedAtMs()
+                        : incident.endMs() == null || incident.endMs() >= job.submittedAtMs())
+                .toList();
     }
 
     private JobStatus.Copy describeCopy(Job job) {
@@ -118,17 +140,17 @@ final class JobStatusReader {
     }
 
     private static List<JobStatus.Restart> mergeRestarts(List<Job> copies) {
-        List<JobStatus.Restart> restarts = copies.stream()
+        return copies.stream()
                 .flatMap(copy -> copy.history().recentRestarts().stream()
                         .map(restart -> new JobStatus.Restart(
                                 restart.timeMs(),
                                 restart.node(),
                                 "copy " + copy.findCopyIndex() + ": " + restart.cause(),
+                                restart.planned(),
                                 restart.stallMs(),
                                 restart.phases())))
                 .sorted(Comparator.comparingLong(JobStatus.Restart::timeMs))
                 .toList();
-        return restarts.subList(Math.max(0, restarts.size() - Job.MAX_RECENT_RESTARTS), restarts.size());
     }
 
     private static String describeStoppedJob(Job job) {
@@ -181,7 +203,7 @@ final class JobStatusReader {
         return String.join("; ", reasons);
     }
 
-    private static List<JobStatus.Stage> describeStages(JobSpec spec, ToLongFunction<Integer> rowCounts) {
+    private static List<JobStatus.Stage> describeStages(JobSpec spec, IntFunction<@Nullable Long> rowCounts) {
         List<JobStatus.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
         if (deduplicate != null) {
@@ -191,7 +213,7 @@ final class JobStatusReader {
                     "deduplicate",
                     deduplicate.keyField(),
                     deduplicate.outputTopic(),
-                    rowCounts.applyAsLong(stageId)));
+                    rowCounts.apply(stageId)));
         }
         for (JobSpec.Window window : spec.windows()) {
             stages.add(new JobStatus.Stage(
@@ -199,7 +221,7 @@ final class JobStatusReader {
                     "window",
                     window.keyField(),
                     window.outputTopic(),
-                    rowCounts.applyAsLong(window.stageId())));
+                    rowCounts.apply(window.stageId())));
         }
         return stages;
     }

@@ -80,7 +80,8 @@ public final class LeaderAdminService implements AdminService {
         jobOperations = new JobOperations(clock, membership, scheduler);
         nodeOperations = new NodeOperations(membership, coordinators);
         dataLossOperations = new DataLossOperations(clock, membership);
-        jobReader = new JobStatusReader(store, executor, movePlanner, membership.getWitnesses());
+        jobReader = new JobStatusReader(clock, store, membership, executor, movePlanner);
+        new IncidentRecorder(clock, store, membership, jobReader).start();
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
         clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
     }

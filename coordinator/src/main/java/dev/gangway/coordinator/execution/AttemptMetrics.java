@@ -15,8 +15,13 @@ import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,31 +29,49 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptMetrics {
     private static final double US_PER_MS = 1e3;
     private static final long RECENT_PERIOD_MS = 10_000;
+    private static final long IDLE_LAG_PERIOD_MS = 1_000;
+    private static final long MAX_SAMPLE_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+    /** Some member always finishes a barrier last. It is slow only if it does so this long after the median member. */
+    private static final long MIN_SLOW_MEMBER_DELAY_MS = 50;
 
-    /** A member's last measurements, and their rates since the ones before. */
+    private static final int NO_MEMBER = -1;
+
+    /** A member's last measurements, and their rates since the ones before, if {@code hasRates}. */
     private record Sample(
-            MemberMetrics metrics, long timeNs, double recordsPerSecond, double backpressureRatio, double busyRatio) {}
+            MemberMetrics metrics,
+            long timeNs,
+            boolean hasRates,
+            double recordsPerSecond,
+            double backpressureRatio,
+            double busyRatio) {}
 
     private final LeaderClock clock;
     private final Deployment deployment;
 
-    private final StepLatencies steps = new StepLatencies();
+    private final StepLatencies steps;
 
     private final Map<Integer, Sample> samples = new TreeMap<>();
 
-    private final RecentSamples commitLatenciesUs = new RecentSamples();
-    private final RecentSamples outputLatenciesMs = new RecentSamples();
-    private final RecentSamples slowestMembers = new RecentSamples();
+    private final RecentSamples commitLatenciesUs;
+    private final RecentSamples outputLatenciesMs;
+    private final RecentSamples slowestMembers;
     private final RecentMaximum recentProgressGapsMs;
+    private final RecentMaximum recentIdleLagsMs;
 
     AttemptMetrics(LeaderClock clock, Deployment deployment) {
 
         this.clock = clock;
         this.deployment = deployment;
+        steps = new StepLatencies(clock);
+        commitLatenciesUs = new RecentSamples(clock);
+        outputLatenciesMs = new RecentSamples(clock);
+        slowestMembers = new RecentSamples(clock);
+        recentIdleLagsMs = new RecentMaximum(clock, IDLE_LAG_PERIOD_MS);
         recentProgressGapsMs = new RecentMaximum(clock, RECENT_PERIOD_MS);
     }
 
-    public JobMetrics summarizeMetrics(Job job) {
+    /** Without {@code inputAvailable}, the end offsets that the members know are out of date. */
+    public JobMetrics summarizeMetrics(Job job, boolean inputAvailable) {
         long watermark = job.findEmittedWatermark();
         RecordCounts counts = job.progress().counts();
         return new JobMetrics(
@@ -58,16 +81,13 @@ public final class AttemptMetrics {
                 counts.future(),
                 counts.malformed(),
                 counts.duplicate(),
-                samples.values().stream().mapToDouble(Sample::recordsPerSecond).sum(),
-                sumMetric(MemberMetrics::inputLag),
-                followsWallClock(watermark) ? Math.max(0, clock.getWallClockMs() - watermark) : 0,
+                combineRates(Sample::recordsPerSecond, Double::sum),
+                inputAvailable ? sumMetric(MemberMetrics::inputLag) : null,
+                followsWallClock(watermark) ? Math.max(0, clock.getWallClockMs() - watermark) : null,
                 sumMetric(MemberMetrics::retainedIdCount),
                 sumMetric(MemberMetrics::stateBytes),
-                samples.values().stream()
-                        .mapToDouble(Sample::backpressureRatio)
-                        .max()
-                        .orElse(0),
-                samples.values().stream().mapToDouble(Sample::busyRatio).max().orElse(0),
+                combineRates(Sample::backpressureRatio, Math::max),
+                combineRates(Sample::busyRatio, Math::max),
                 deployment.barrierIntervalMs(),
                 commitLatenciesUs.summarizeLatency(US_PER_MS),
                 outputLatenciesMs.summarizeLatency(1),
@@ -84,7 +104,7 @@ public final class AttemptMetrics {
         return latenessMs == 0 ? null : deployment.spec().source().maxOutOfOrdernessMs() + latenessMs;
     }
 
-    public long countRows(int stageId) {
+    public @Nullable Long countRows(int stageId) {
         return sumMetric(metrics -> metrics.rowCountByStageId().getOrDefault(stageId, 0L));
     }
 
@@ -96,7 +116,8 @@ public final class AttemptMetrics {
 
     public JobStatus.@Nullable WatermarkHolder findWatermarkHolder() {
         return samples.entrySet().stream()
-                .filter(entry -> entry.getValue().metrics().slowestPartition() >= 0)
+                .filter(entry ->
+                        isRecent(entry.getValue()) && entry.getValue().metrics().slowestPartition() >= 0)
                 .min(Comparator.comparingLong(
                         entry -> entry.getValue().metrics().slowestPartitionWatermark()))
                 .map(entry -> describeHolder(entry.getKey(), entry.getValue().metrics()))
@@ -111,7 +132,7 @@ public final class AttemptMetrics {
         long nowNs = clock.getNanoTime();
         Sample previous = samples.get(memberIndex);
         if (previous == null) {
-            samples.put(memberIndex, new Sample(metrics, nowNs, 0, 0, 0));
+            samples.put(memberIndex, new Sample(metrics, nowNs, false, 0, 0, 0));
             return;
         }
         double elapsedNs = (double) Math.max(1, nowNs - previous.timeNs());
@@ -121,9 +142,19 @@ public final class AttemptMetrics {
                 new Sample(
                         metrics,
                         nowNs,
+                        true,
                         (double) (metrics.recordCount() - old.recordCount()) * 1e9 / elapsedNs,
                         Math.min(1, (double) (metrics.backpressureNs() - old.backpressureNs()) / elapsedNs),
                         Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs)));
+    }
+
+    /** How far the committed watermark may trail because the job recently had no rows pending, and so committed rarely. */
+    public long getIdleLagMs() {
+        return recentIdleLagsMs.getMaximum();
+    }
+
+    void recordIdleLag(long lagMs) {
+        recentIdleLagsMs.addValue(lagMs);
     }
 
     void recordProgressGap(long gapMs) {
@@ -150,11 +181,25 @@ public final class AttemptMetrics {
         }
         long latencyUs = minShuffleUs + maxProcessingUs;
         commitLatenciesUs.addSample(latencyUs);
-        slowestMembers.addSample(slowest.memberIndex());
+
+        slowestMembers.addSample(
+                maxLatencyMs - findMedianLatencyMs(reports) >= MIN_SLOW_MEMBER_DELAY_MS
+                        ? slowest.memberIndex()
+                        : NO_MEMBER);
         steps.recordTrace(requireNonNull(slowest.slowestBarrier()), followsWallClock(slowest.watermark()));
         if (followsWallClock(slowest.watermark())) {
             outputLatenciesMs.addSample(Math.max(0, maxLatencyMs));
         }
+    }
+
+    private static long findMedianLatencyMs(Collection<NodeMessage.EpochPrepared> reports) {
+        long[] latenciesMs = reports.stream()
+                .map(NodeMessage.EpochPrepared::slowestBarrier)
+                .filter(Objects::nonNull)
+                .mapToLong(BarrierTrace::computeLatencyMs)
+                .sorted()
+                .toArray();
+        return latenciesMs[(latenciesMs.length - 1) / 2];
     }
 
     private boolean followsWallClock(long watermark) {
@@ -170,19 +215,53 @@ public final class AttemptMetrics {
                 metrics.hold());
     }
 
-    private @Nullable String findSlowestWorker() {
-        VoteCounter votes = new VoteCounter();
-        for (long member : slowestMembers.toSortedArray()) {
-            votes.addVotes(getWorkerId((int) member), 1);
+    /** Null unless one worker was slow in more than half of the recent epochs. */
+    public @Nullable String findSlowestWorker() {
+        long[] members = slowestMembers.toSortedArray();
+        Map<String, Integer> slowEpochCounts = new TreeMap<>();
+        for (long member : members) {
+            if (member != NO_MEMBER
+                    && 2 * slowEpochCounts.merge(getWorkerId((int) member), 1, Integer::sum) > members.length) {
+                return getWorkerId((int) member);
+            }
         }
-        return votes.findMostVotedNode();
+        return null;
+    }
+
+    /** The workers with a member whose measurements have stopped. */
+    public List<String> listSilentWorkers() {
+        return samples.entrySet().stream()
+                .filter(entry -> !isRecent(entry.getValue()))
+                .map(entry -> getWorkerId(entry.getKey()))
+                .distinct()
+                .toList();
     }
 
     private String getWorkerId(int memberIndex) {
         return deployment.members().get(memberIndex).workerId();
     }
 
-    private long sumMetric(ToLongFunction<MemberMetrics> metric) {
-        return samples.values().stream().map(Sample::metrics).mapToLong(metric).sum();
+    private boolean isRecent(Sample sample) {
+        return clock.getNanoTime() - sample.timeNs() <= MAX_SAMPLE_AGE_NS;
+    }
+
+    private boolean hasAllSamples() {
+        return samples.size() == deployment.members().size()
+                && samples.values().stream().allMatch(this::isRecent);
+    }
+
+    private @Nullable Long sumMetric(ToLongFunction<MemberMetrics> metric) {
+        return hasAllSamples()
+                ? samples.values().stream()
+                        .map(Sample::metrics)
+                        .mapToLong(metric)
+                        .sum()
+                : null;
+    }
+
+    private @Nullable Double combineRates(ToDoubleFunction<Sample> rate, DoubleBinaryOperator combiner) {
+        return hasAllSamples() && samples.values().stream().allMatch(Sample::hasRates)
+                ? samples.values().stream().mapToDouble(rate).reduce(0, combiner)
+                : null;
     }
 }

@@ -102,6 +102,8 @@ final class EpochCommitter {
         boolean urgent = job.state() == JobState.RECOVERING
                 || store.getProposed().findFence(job).pendingSwitch() != null;
         boolean staysIdle = !urgent && collector.isIdle();
+        // The committed watermark is that of the previous request, and so up to two intervals old.
+        driver.getMetrics().recordIdleLag(idle ? 2 * IDLE_INTERVAL_MS : 0);
         long intervalMs = urgent ? URGENT_INTERVAL_MS : idle && staysIdle ? IDLE_INTERVAL_MS : INTERVAL_MS;
         long nextEpoch = collector.getEpoch() + 1;
         clock.scheduleMs(

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.execution;
 
+import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EpochStep;
@@ -9,23 +10,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** Splits the latency of recent barriers by step. */
 final class StepLatencies {
     private static final double US_PER_MS = 1e3;
 
-    private final RecentSamples watermarkLagsMs = new RecentSamples();
-    private final List<RecentSamples> memberStepsUs =
-            Arrays.stream(EpochStep.values()).map(step -> new RecentSamples()).toList();
+    private final RecentSamples watermarkLagsMs;
+    private final List<RecentSamples> memberStepsUs;
+
+    StepLatencies(LeaderClock clock) {
+        watermarkLagsMs = new RecentSamples(clock);
+        memberStepsUs = Arrays.stream(EpochStep.values())
+                .map(step -> new RecentSamples(clock))
+                .toList();
+    }
 
     void recordTrace(BarrierTrace trace, boolean followsWallClock) {
-        watermarkLagsMs.addSample(followsWallClock ? trace.watermarkLagMs() : 0);
+        if (followsWallClock) {
+            watermarkLagsMs.addSample(trace.watermarkLagMs());
+        }
         for (int index = 0; index < memberStepsUs.size(); index++) {
             memberStepsUs.get(index).addSample(trace.stepDurationsUs()[index]);
         }
     }
 
-    /** In the order in which a row passes the steps. */
+    /** In the order in which a row passes the steps. A step without recent samples is omitted. */
     Map<String, JobMetrics.Latency> summarizeSteps() {
         Map<String, JobMetrics.Latency> steps = new LinkedHashMap<>();
         steps.put("watermark", watermarkLagsMs.summarizeLatency(1));
@@ -33,6 +43,7 @@ final class StepLatencies {
         for (EpochStep step : EpochStep.values()) {
             steps.put(step.name().toLowerCase(Locale.ROOT), samples.next().summarizeLatency(US_PER_MS));
         }
+        steps.values().removeIf(Objects::isNull);
         return steps;
     }
 }

@@ -14,14 +14,14 @@ final class JobHistory {
     static final long SAMPLE_INTERVAL_MS = 1000;
     private static final int MAX_SAMPLES = 600;
 
-    /** One point of each chart. {@code rowsPerSecond} is by stage id. */
+    /** One point of each chart. A null value is unknown. {@code rowsPerSecond} is by stage id. */
     record Sample(
             long timeMs,
-            double latencyP50Ms,
-            double latencyP99Ms,
-            long watermarkLagMs,
-            long inputLag,
-            double recordsPerSecond,
+            @Nullable Double latencyP50Ms,
+            @Nullable Double latencyP99Ms,
+            @Nullable Long resultsLagMs,
+            @Nullable Long inputLag,
+            @Nullable Double recordsPerSecond,
             Map<Integer, Double> rowsPerSecond) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -29,18 +29,16 @@ final class JobHistory {
 
     void recordSample(JobStatus job, long timeMs) {
         JobMetrics metrics = job.metrics();
-        if (metrics == null) {
-            previous = null;
-            return;
-        }
+        JobMetrics.Latency latency = metrics == null ? null : metrics.outputLatency();
+        Double recordsPerSecond = metrics == null ? null : metrics.recordsPerSecond();
         Sample sample = new Sample(
                 timeMs,
-                metrics.outputLatency().p50Ms(),
-                metrics.outputLatency().p99Ms(),
-                metrics.watermarkLagMs(),
-                metrics.inputLag(),
-                metrics.recordsPerSecond(),
-                computeRowRates(job, metrics));
+                latency == null ? null : latency.p50Ms(),
+                latency == null ? null : latency.p99Ms(),
+                job.timeliness().lagMs(),
+                metrics == null ? null : metrics.inputLag(),
+                recordsPerSecond,
+                recordsPerSecond == null ? Map.of() : computeRowRates(job, recordsPerSecond));
         previous = job;
         if (samples.size() == MAX_SAMPLES) {
             samples.removeFirst();
@@ -52,34 +50,27 @@ final class JobHistory {
      * Workers report their counters at their own times, so a difference over the sample interval would be noisy. Rows
      * per input record, times the input rate, is not.
      */
-    private Map<Integer, Double> computeRowRates(JobStatus job, JobMetrics metrics) {
+    private Map<Integer, Double> computeRowRates(JobStatus job, double recordsPerSecond) {
         Map<Integer, Double> rates = new TreeMap<>();
-        JobMetrics previousMetrics = previous == null ? null : previous.metrics();
-        if (previous == null || previousMetrics == null || previous.attempt() != job.attempt()) {
+        if (previous == null || previous.attempt() != job.attempt()) {
             return rates;
         }
-        long recordCount = countRecords(metrics) - countRecords(previousMetrics);
+        long recordCount = job.totals().countRecords() - previous.totals().countRecords();
         for (JobStatus.Stage stage : job.stages()) {
             for (JobStatus.Stage previousStage : previous.stages()) {
-                if (previousStage.stageId() == stage.stageId()) {
+                if (previousStage.stageId() == stage.stageId()
+                        && stage.rowCount() != null
+                        && previousStage.rowCount() != null) {
                     double rowCount = (double) Math.max(0, stage.rowCount() - previousStage.rowCount());
                     rates.put(
                             stage.stageId(),
                             recordCount > 0
-                                    ? rowCount / recordCount * metrics.recordsPerSecond()
+                                    ? rowCount / recordCount * recordsPerSecond
                                     : rowCount * 1000 / SAMPLE_INTERVAL_MS);
                 }
             }
         }
         return rates;
-    }
-
-    private static long countRecords(JobMetrics metrics) {
-        return metrics.onTimeCount()
-                + metrics.lateCount()
-                + metrics.expiredCount()
-                + metrics.futureCount()
-                + metrics.malformedCount();
     }
 
     List<Sample> getSamples() {

@@ -15,20 +15,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the data points of one scrape for the Prometheus client. Every name gets the prefix {@code gangway_}. */
 final class MetricCollector {
     private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
 
-    void addGauge(String name, String help, Labels labels, double value) {
+    /** An unknown {@code value} has no data point. */
+    void addGauge(String name, String help, Labels labels, @Nullable Number value) {
+        if (value == null) {
+            return;
+        }
         gauges.computeIfAbsent(
                         name,
                         key -> GaugeSnapshot.builder().name("gangway_" + name).help(help))
                 .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
                         .labels(labels)
-                        .value(value)
+                        .value(value.doubleValue())
                         .build());
+    }
+
+    /** Converts {@code valueMs} to seconds. */
+    void addDuration(String name, String help, Labels labels, @Nullable Number valueMs) {
+        addGauge(name, help, labels, valueMs == null ? null : valueMs.doubleValue() / 1e3);
     }
 
     void addFlag(String name, String help, Labels labels, boolean value) {

@@ -5,6 +5,8 @@ import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.log.WatermarkHold;
 import dev.gangway.runtime.tls.TlsCredentials;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -116,6 +118,8 @@ final class MetricsPage {
     /** The label is {@code job_name}, because Prometheus reserves {@code job} for the scrape target. */
     private static void addJob(MetricCollector metrics, JobStatus job) {
         Labels labels = Labels.of("job_name", job.name());
+        addTimeliness(metrics, labels, job.timeliness());
+        addTotals(metrics, labels, job.totals());
         for (JobState state : JobState.values()) {
             metrics.addFlag(
                     "job_state",
@@ -135,7 +139,10 @@ final class MetricsPage {
             for (JobStatus.Stage stage : job.stages()) {
                 Labels stageLabels = labels.add("stage", Integer.toString(stage.stageId()))
                         .add("topic", Objects.requireNonNullElse(stage.outputTopic(), ""));
-                metrics.addCounter("job_rows", "Rows written in the current attempt", stageLabels, stage.rowCount());
+                if (stage.rowCount() != null) {
+                    metrics.addCounter(
+                            "job_rows", "Rows written in the current attempt", stageLabels, stage.rowCount());
+                }
             }
         }
     }
@@ -157,37 +164,46 @@ final class MetricsPage {
         }
     }
 
-    private static void addMeasurements(MetricCollector metrics, Labels labels, JobMetrics job) {
-        Map.of(
-                        "on_time",
-                        job.onTimeCount(),
-                        "late",
-                        job.lateCount(),
-                        "expired",
-                        job.expiredCount(),
-                        "future",
-                        job.futureCount(),
-                        "malformed",
-                        job.malformedCount())
-                .forEach((recordClass, count) -> metrics.addCounter(
-                        "job_records",
-                        "Input records in the current attempt",
-                        labels.add("class", recordClass),
-                        count));
-        if (job.coveringOutOfOrdernessMs() != null) {
-            metrics.addGauge(
-                    "job_covering_out_of_orderness_seconds",
-                    "The max_out_of_orderness that would have covered the late events of the current attempt",
+    private static void addTimeliness(MetricCollector metrics, Labels labels, Timeliness timeliness) {
+        metrics.addDuration(
+                "job_results_lag_seconds", "The log's clock minus the committed watermark", labels, timeliness.lagMs());
+        if (timeliness.state() != Timeliness.State.UNKNOWN) {
+            metrics.addDuration(
+                    "job_results_delayed_seconds",
+                    "Time since the results were last on time; 0 unless they are delayed",
                     labels,
-                    job.coveringOutOfOrdernessMs() / 1e3);
+                    Objects.requireNonNullElse(timeliness.delayedForMs(), 0L));
         }
-        metrics.addCounter("job_duplicates", "Copies dropped in the current attempt", labels, job.duplicateCount());
-        metrics.addGauge("job_input_lag_records", "Input records that the job has not read", labels, job.inputLag());
-        metrics.addGauge(
-                "job_watermark_lag_seconds",
-                "Wall clock minus the committed watermark",
+        if (timeliness.state() == Timeliness.State.DELAYED) {
+            metrics.addFlag(
+                    "job_results_delay_cause",
+                    "1 for the current cause of the delay",
+                    labels.add("cause", timeliness.cause()),
+                    true);
+        }
+    }
+
+    private static void addTotals(MetricCollector metrics, Labels labels, RecordCounts totals) {
+        Map<String, Long> countsByClass = Map.of(
+                "on_time", totals.valid() - totals.late(),
+                "late", totals.late(),
+                "expired", totals.expired(),
+                "future", totals.future(),
+                "malformed", totals.malformed());
+        countsByClass.forEach((recordClass, count) ->
+                metrics.addCounter("job_records", "Input records of the job", labels.add("class", recordClass), count));
+        metrics.addCounter("job_duplicates", "Copies that the job has dropped", labels, totals.duplicate());
+    }
+
+    private static void addMeasurements(MetricCollector metrics, Labels labels, JobMetrics job) {
+        metrics.addDuration(
+                "job_covering_out_of_orderness_seconds",
+                "The max_out_of_orderness that would have covered the late events of the current attempt",
                 labels,
-                job.watermarkLagMs() / 1e3);
+                job.coveringOutOfOrdernessMs());
+        metrics.addGauge("job_input_lag_records", "Input records that the job has not read", labels, job.inputLag());
+        metrics.addDuration(
+                "job_watermark_lag_seconds", "Wall clock minus the committed watermark", labels, job.watermarkLagMs());
         metrics.addGauge(
                 "job_backpressure_ratio",
                 "Largest share of time in which a worker's sources waited",
@@ -212,7 +228,10 @@ final class MetricsPage {
     }
 
     private static void addLatency(
-            MetricCollector metrics, String name, String help, Labels labels, JobMetrics.Latency latency) {
+            MetricCollector metrics, String name, String help, Labels labels, JobMetrics.@Nullable Latency latency) {
+        if (latency == null) {
+            return;
+        }
         metrics.addGauge(name, help, labels.add("percentile", "50"), latency.p50Ms() / 1e3);
         metrics.addGauge(name, help, labels.add("percentile", "99"), latency.p99Ms() / 1e3);
         metrics.addGauge(name, help, labels.add("percentile", "100"), latency.maxMs() / 1e3);

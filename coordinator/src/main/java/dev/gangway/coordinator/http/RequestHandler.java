@@ -83,8 +83,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
         return switch (path) {
             case "/metrics" -> metricsPage.renderMetrics();
+            case "/reachable" -> CompletableFuture.completedFuture(Dashboard.answerProbe());
             case "/dashboard.json" -> encodeJson(context, dashboard.readModel(jobName));
-            default -> CompletableFuture.completedFuture(Dashboard.loadAsset(path));
+            default -> CompletableFuture.completedFuture(dashboard.loadAsset(path));
         };
     }
 

@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /** Creates responses, each with the headers that keep other origins from reading or embedding it. */
 final class Responses {
+    static final String SECURITY_POLICY = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+    static final String RESOURCE_POLICY_HEADER = "cross-origin-resource-policy";
+
     private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
     private static final ObjectMapper MAPPER = AdminJson.createMapper();
 
@@ -32,10 +35,8 @@ final class Responses {
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .set(
-                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
-                        "default-src 'self'; img-src data:; frame-ancestors 'none'")
-                .set("cross-origin-resource-policy", "same-origin")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY)
+                .set(RESOURCE_POLICY_HEADER, "same-origin")
                 .set("x-content-type-options", "nosniff");
         return response;
     }

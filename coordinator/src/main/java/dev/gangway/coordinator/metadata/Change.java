@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.RestartPhases;
@@ -49,6 +50,20 @@ public sealed interface Change {
         @Override
         public void applyTo(Metadata metadata) {
             metadata.beginTerm(termId);
+        }
+    }
+
+    record RecordLeader(String nodeId, long timeMs) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.setIncidents(metadata.getIncidents().recordLeader(nodeId, timeMs));
+        }
+    }
+
+    record PutIncident(Incident incident) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.setIncidents(metadata.getIncidents().putIncident(incident));
         }
     }
 

@@ -48,7 +48,8 @@ public record Job(
             .thenComparingLong(job -> job.committed().watermark())
             .thenComparingLong(Job::findEmittedWatermark);
 
-    public static final int MAX_RECENT_RESTARTS = 10;
+    /** For failures and for planned restarts each, so that those displace no failure. */
+    private static final int MAX_RECENT_RESTARTS = 10;
 
     /**
      * The current attempt. Only that of a job that holds slots has tasks.
@@ -265,11 +266,18 @@ public record Job(
         List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
         if (change.restart() != null) {
             restarts.add(change.restart());
+            boolean planned = change.restart().planned();
+            List<JobStatus.Restart> sameKind = restarts.stream()
+                    .filter(restart -> restart.planned() == planned)
+                    .toList();
+            if (sameKind.size() > MAX_RECENT_RESTARTS) {
+                restarts.remove(sameKind.get(0));
+            }
         }
         History newHistory = new History(
                 history.groupCount() + (change.group() == null ? 0 : 1),
                 history.restartCount() + (change.restart() == null ? 0 : 1),
-                List.copyOf(restarts.subList(Math.max(0, restarts.size() - MAX_RECENT_RESTARTS), restarts.size())));
+                List.copyOf(restarts));
         return new Job(id, firstCopyId, submittedAtMs, definition, next, progress, newHistory, fence);
     }
 
@@ -335,7 +343,7 @@ public record Job(
     Job recordRestartPhases(RestartPhases phases) {
         List<JobStatus.Restart> restarts = new ArrayList<>(history.recentRestarts());
         JobStatus.Restart last = restarts.remove(restarts.size() - 1);
-        restarts.add(new JobStatus.Restart(last.timeMs(), last.node(), last.cause(), last.stallMs(), phases));
+        restarts.add(last.withTimings(last.stallMs(), phases));
         History newHistory = new History(history.groupCount(), history.restartCount(), List.copyOf(restarts));
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, progress, newHistory, fence);
     }
@@ -360,9 +368,7 @@ public record Job(
     private History recordStall(long commitTimeMs) {
         long stallMs = Math.max(0, commitTimeMs - progress.commitTimeMs());
         List<JobStatus.Restart> restarts = history.recentRestarts().stream()
-                .map(restart -> restart.stallMs() != null
-                        ? restart
-                        : new JobStatus.Restart(restart.timeMs(), restart.node(), restart.cause(), stallMs))
+                .map(restart -> restart.stallMs() != null ? restart : restart.withTimings(stallMs, null))
                 .toList();
         return new History(history.groupCount(), history.restartCount(), restarts);
     }

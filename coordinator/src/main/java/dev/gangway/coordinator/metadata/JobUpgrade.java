@@ -31,6 +31,10 @@ final class JobUpgrade {
                     .put("inputDeletedThroughMs", Watermarks.MIN)
                     .set("counts", noCounts);
         }
+        for (JsonNode restart : record.findParents("stallMs")) {
+            String cause = restart.get("cause").asText();
+            ((ObjectNode) restart).put("planned", cause.startsWith("planned move") || cause.equals("updated"));
+        }
         for (JsonNode commit : record.findValues("CommitEpoch")) {
             ((ObjectNode) commit).put("inputDeletedThroughMs", Watermarks.MIN).set("counts", noCounts);
         }

@@ -35,6 +35,7 @@ public final class Metadata {
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
     private final RequestRecords requests = new RequestRecords();
     private final LossRecords lossRecords = new LossRecords();
+    private IncidentHistory incidents = IncidentHistory.EMPTY;
     private @Nullable String clusterId;
     private long lastCommandId;
     private long topologyVersion;
@@ -59,6 +60,7 @@ public final class Metadata {
         if (snapshot.lossRecords() != null) {
             lossRecords.restoreFrom(snapshot.lossRecords());
         }
+        incidents = snapshot.incidents();
         clusterId = snapshot.clusterId();
         lastCommandId = snapshot.lastCommandId();
         topologyVersion = snapshot.topologyVersion();
@@ -88,7 +90,8 @@ public final class Metadata {
                 groupMemberships.toSnapshot(),
                 requests.toStored(),
                 List.copyOf(exclusions.values()),
-                lossRecords.toStored());
+                lossRecords.toStored(),
+                incidents);
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -118,6 +121,14 @@ public final class Metadata {
 
     public LossRecords getLossRecords() {
         return lossRecords;
+    }
+
+    public IncidentHistory getIncidents() {
+        return incidents;
+    }
+
+    void setIncidents(IncidentHistory newIncidents) {
+        incidents = newIncidents;
     }
 
     public long getLastAttempt() {

@@ -16,6 +16,7 @@ final class MetadataUpgrade {
         }
         if (version < 3 && type == Snapshot.class) {
             record.putNull("lossRecords");
+            record.putObject("incidents").putNull("leaderId").putArray("incidents");
             ObjectNode stored = record.putObject("requests");
             stored.putArray("submissions");
             ArrayNode requests = stored.putArray("requests");

@@ -25,4 +25,5 @@ record Snapshot(
         Map<String, GroupMembership> groupMemberships,
         RequestRecords.Stored requests,
         List<ExclusionRecord> exclusions,
-        LossRecords.@Nullable Stored lossRecords) {}
+        LossRecords.@Nullable Stored lossRecords,
+        IncidentHistory incidents) {}

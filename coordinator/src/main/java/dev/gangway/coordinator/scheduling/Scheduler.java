@@ -44,8 +44,13 @@ public final class Scheduler {
      * Why a job gets a new attempt.
      *
      * @param restart whether the job's history lists it
+     * @param planned false if a failure ended the attempt
      */
-    public record Trigger(@Nullable String nodeId, String cause, boolean restart) {}
+    public record Trigger(@Nullable String nodeId, String cause, boolean restart, boolean planned) {
+        public Trigger(@Nullable String nodeId, String cause, boolean restart) {
+            this(nodeId, cause, restart, true);
+        }
+    }
 
     private final LeaderClock clock;
     private final MetadataStore store;
@@ -126,11 +131,11 @@ public final class Scheduler {
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (execution == null || failure == null) {
             String cause = copyLags.checkLag(job, store.getProposed().findOtherCopy(job));
-            return cause == null ? null : new Trigger(null, cause, true);
+            return cause == null ? null : new Trigger(null, cause, true, false);
         }
         return failure.fatal() && execution.getAgeMs() < FATAL_RETRY_MS
                 ? null
-                : new Trigger(failure.nodeId(), failure.cause(), true);
+                : new Trigger(failure.nodeId(), failure.cause(), true, false);
     }
 
     /** Withdraws the newest submission that would get fewer than all of its slots. Returns whether there was one. */
@@ -264,6 +269,8 @@ public final class Scheduler {
                 group == null ? JobState.WAITING_FOR_SLOTS : JobState.RECOVERING,
                 trigger.cause(),
                 group,
-                trigger.restart() ? new JobStatus.Restart(timeMs, trigger.nodeId(), trigger.cause(), null) : null);
+                trigger.restart()
+                        ? new JobStatus.Restart(timeMs, trigger.nodeId(), trigger.cause(), trigger.planned())
+                        : null);
     }
 }

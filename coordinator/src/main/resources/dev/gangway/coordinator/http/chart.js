@@ -6,7 +6,7 @@ const HEIGHT = 150;
 const PLOT = {left: 50, right: WIDTH - 4, top: 14, bottom: HEIGHT - 18};
 const MIN_SPAN_MS = 60e3;
 const MAX_SPAN_MS = 600e3;
-// Samples further apart than this are not joined, because the job had no tasks in between.
+// Samples further apart than this are not joined, because the value was unknown in between.
 const MAX_GAP_MS = 3000;
 
 function roundUp(value) {
@@ -14,14 +14,14 @@ function roundUp(value) {
   return magnitude * [1, 2, 3, 4, 6, 8, 10].find(factor => factor * magnitude >= value);
 }
 
-function createPathData(samples, field, toX, toY) {
-  return samples.map((sample, index) => {
+function createPathData(allSamples, field, toX, toY) {
+  return allSamples.filter(sample => sample[field] !== null).map((sample, index, samples) => {
     const joined = index > 0 && sample.time_ms - samples[index - 1].time_ms <= MAX_GAP_MS;
     return `${joined ? 'L' : 'M'}${toX(sample.time_ms).toFixed(1)},${toY(sample[field]).toFixed(1)}h0`;
   }).join('');
 }
 
-/** `series` is a list of {field, label}; `field` names a number in each sample. */
+/** `series` is a list of {field, label}; `field` names a number in each sample, or null if it is unknown. */
 export function createChart({title, series, formatValue}, allSamples, restarts, nowMs) {
   const samples = allSamples.filter(sample => nowMs - sample.time_ms <= MAX_SPAN_MS);
   const startMs = Math.min(nowMs - MIN_SPAN_MS, samples[0]?.time_ms ?? nowMs);
@@ -42,9 +42,9 @@ export function createChart({title, series, formatValue}, allSamples, restarts, 
   for (const restart of restarts.filter(({time_ms}) => time_ms >= startMs)) {
     const x = toX(restart.time_ms);
     chart.append(
-      createSvgElement('line', {class: 'restart', x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom},
+      createSvgElement('line', {class: restart.planned ? 'restart planned' : 'restart', x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom},
         createSvgElement('title', {}, restart.cause)),
-      createSvgElement('text', {class: 'restart-label', x, y: PLOT.top - 3, 'text-anchor': 'middle'}, '▼'));
+      createSvgElement('text', {class: restart.planned ? '' : 'restart-label', x, y: PLOT.top - 3, 'text-anchor': 'middle'}, '▼'));
   }
   chart.append(...series.map(({field}, index) =>
     createSvgElement('path', {class: `series series-${index}`, d: createPathData(samples, field, toX, toY)})));

@@ -1,142 +1,174 @@
 // Polls the coordinator once a second and renders the page.
 import {createChart} from './chart.js';
+import {createCoordinatorLinks, probeOtherCoordinators} from './coordinators.js';
 import {
-  createElement, createHeading, createTable, createText,
-  formatBytes, formatCount, formatDuration, formatPercent, formatTime, replaceContent,
+  createElement, createHeading, createRow, createTable, createText,
+  formatBytes, formatCount, formatDuration, formatPercent, formatTime, updateContent,
 } from './elements.js';
+import {renderHistory} from './history.js';
 import {renderNodes} from './nodes.js';
 import {createStageGraph} from './stages.js';
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 4000;
-const MAX_LISTED_RESTARTS = 5;
-const SEVERITY_BY_STATE = {RUNNING: 'good', RECOVERING: 'warning', WAITING_FOR_SLOTS: 'warning', FAILED: 'bad'};
+const REQUEST_TIMEOUT_MS = 2500;
+const SEVERITY_BY_STATE = {RECOVERING: 'warning', WAITING_FOR_SLOTS: 'warning', FAILED: 'bad'};
+const SEVERITY_BY_TIMELINESS = {ON_TIME: 'good', DELAYED: 'bad', UNKNOWN: 'warning', NO_DEADLINE: 'muted'};
+const UNKNOWN_HEADLINE = 'It is unknown whether results are on time';
 const CHARTS = [
+  {title: 'Results lag', series: [{field: 'results_lag_ms', label: ''}], formatValue: formatDuration},
   {
     title: 'Output latency',
     series: [{field: 'latency_p99_ms', label: 'P99'}, {field: 'latency_p50_ms', label: 'P50'}],
     formatValue: formatDuration,
   },
-  {title: 'Watermark lag', series: [{field: 'watermark_lag_ms', label: ''}], formatValue: formatDuration},
   {title: 'Input lag', series: [{field: 'input_lag', label: 'records'}], formatValue: formatCount},
   {title: 'Throughput', series: [{field: 'records_per_second', label: 'records/s'}], formatValue: formatCount},
 ];
 
-let coordinatorUrls = {};
+let lastModel = null;
+
+function formatState(state) {
+  return state.replaceAll('_', ' ');
+}
+
+/** The first element of the page, and its title. */
+function renderVerdict(severity, headline, detail, ...extras) {
+  document.title = `${headline} · Gangway`;
+  document.getElementById('verdict').className = `panel ${severity}`;
+  updateContent('verdict', createElement('strong', {}, headline), createElement('p', {}, detail), ...extras);
+}
+
+function renderTimeliness(job, ...extras) {
+  const {state, lag_ms: lagMs, allowed_lag_ms: allowedLagMs, delayed_for_ms: delayedForMs, cause} = job.timeliness;
+  const headline = {
+    ON_TIME: 'Results are on time',
+    DELAYED: `Results have been delayed for ${formatDuration(delayedForMs)}`,
+    UNKNOWN: UNKNOWN_HEADLINE,
+    NO_DEADLINE: 'Results have no deadline',
+  }[state];
+  const lag = lagMs === null ? '' : `Committed rows are ${formatDuration(lagMs)} behind the log's clock; `
+    + `up to ${formatDuration(allowedLagMs)} is on time.`;
+  const coverage = job.coverage.map(limit => createElement('p', {class: 'warning'}, `Coverage: ${limit.detail}.`));
+  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, cause === '' ? lag : `Cause: ${cause}. ${lag}`, ...coverage, ...extras);
+}
+
+/** What is wrong beyond the selected job. */
+function createWarnings({cluster, jobs}, selectedJob) {
+  const delays = jobs.filter(job => job !== selectedJob && job.timeliness.state === 'DELAYED')
+    .map(({name, timeliness}) => `the results of ${name} have been delayed for ${formatDuration(timeliness.delayed_for_ms)}`);
+  return [...(cluster.waiting_for === null ? [] : [cluster.waiting_for]), ...cluster.warnings, ...delays]
+    .map(warning => createElement('p', {class: 'warning'}, `Warning: ${warning}`));
+}
 
 function createTile(title, value, note, severity = '') {
   return createElement('div', {class: 'panel'},
     createText('muted', title), createElement('strong', {class: severity}, value), createText('muted', note));
 }
 
-function describeWatermarkHolder(holder) {
-  if (holder === null) {
+function describeHold(holder) {
+  if (holder === null || holder.hold === null) {
     return '';
   }
-  const cause = holder.hold === null ? '' : ` (${holder.hold.cause.replaceAll('_', ' ')})`;
   const producer = holder.producer_id === null ? '' : `, producer ${holder.producer_id}`;
-  return `held by partition ${holder.partition}${producer}${cause}`;
+  return `held by partition ${holder.partition}${producer} (${formatState(holder.hold.cause)})`;
 }
 
 function createTiles(job) {
-  const metrics = job.metrics;
-  const stateTile = createTile('State', job.state.replaceAll('_', ' '),
+  const {metrics, totals} = job;
+  const exceptions = ['late', 'expired', 'future', 'malformed'].filter(name => totals[name] > 0);
+  const stateTile = createTile('State', formatState(job.state),
     job.reason || `attempt ${job.attempt}, ${job.running_tasks} tasks`, SEVERITY_BY_STATE[job.state]);
+  const totalTiles = [
+    createTile('Records, job total', formatCount(totals.valid + totals.expired + totals.future + totals.malformed),
+      `${formatCount(totals.duplicate)} duplicates dropped`),
+    createTile('Not on time, job total', formatCount(exceptions.reduce((sum, name) => sum + totals[name], 0)),
+      exceptions.map(name => `${formatCount(totals[name])} ${name}`).join(', ')),
+  ];
   if (metrics === null) {
-    return [stateTile];
+    return [stateTile, ...totalTiles];
   }
-  const exceptionCounts = ['late', 'expired', 'future', 'malformed'].map(name => [name, metrics[`${name}_count`]]);
   return [
     stateTile,
-    createTile('Output latency, P99', formatDuration(metrics.output_latency.p99_ms),
-      `commit ${formatDuration(metrics.commit_latency.p99_ms)}, epoch ${formatDuration(metrics.epoch_interval_ms)}`),
-    createTile('Records per second', formatCount(Math.round(metrics.records_per_second)),
-      `${formatCount(metrics.duplicate_count)} duplicates dropped`),
-    createTile('Watermark lag', formatDuration(metrics.watermark_lag_ms), describeWatermarkHolder(job.watermark_holder)),
-    createTile('Not on time, with copies', formatCount(exceptionCounts.reduce((sum, [, count]) => sum + count, 0)),
-      exceptionCounts.filter(([, count]) => count > 0).map(([name, count]) => `${formatCount(count)} ${name}`).join(', ')),
-    createTile('State size', formatBytes(metrics.state_bytes), `${formatCount(metrics.retained_id_count)} ids retained`),
+    createTile('Output latency, P99', formatDuration(metrics.output_latency?.p99_ms),
+      metrics.commit_latency === null ? 'no rows became durable recently'
+        : `commit ${formatDuration(metrics.commit_latency.p99_ms)}, epoch ${formatDuration(metrics.epoch_interval_ms)}`),
+    createTile('Records per second', formatCount(metrics.records_per_second), `unread: ${formatCount(metrics.input_lag)}`),
+    createTile('Results lag', formatDuration(job.timeliness.lag_ms), describeHold(job.watermark_holder),
+      job.timeliness.state === 'DELAYED' ? 'bad' : ''),
+    ...totalTiles,
+    createTile('State size', formatBytes(metrics.state_bytes), `retained ids: ${formatCount(metrics.retained_id_count)}`),
   ];
 }
 
 function describeStages(metrics) {
-  if (metrics === null) {
-    return 'no tasks';
-  }
-  return `backpressure ${formatPercent(metrics.backpressure_ratio)} · busiest worker ${formatPercent(metrics.busy_ratio)} busy`
-    + (metrics.slowest_worker === null ? '' : ` · slowest: ${metrics.slowest_worker}`);
-}
-
-function renderRestarts(job) {
-  const rows = job.recent_restarts.slice(-MAX_LISTED_RESTARTS).reverse().map(restart => [
-    formatTime(restart.time_ms),
-    restart.node ?? '',
-    restart.stall_ms === null ? 'ongoing' : formatDuration(restart.stall_ms),
-    restart.cause,
-  ]);
-  document.getElementById('restarts').hidden = rows.length === 0;
-  replaceContent('restarts',
-    createHeading('Restarts', `${job.restart_count} in total, marked ▼ in the charts`),
-    createTable(['Time', 'Node', 'Stall', 'Cause'], rows));
+  return metrics === null ? 'no tasks'
+    : `backpressure: ${formatPercent(metrics.backpressure_ratio)} · highest worker utilization: ${formatPercent(metrics.busy_ratio)}`;
 }
 
 function renderCopies(job) {
-  const rows = job.copies.map(copy => [
+  const rows = job.copies.map(copy => createRow(copy.index, [
     String(copy.index),
-    createText(copy.current ? 'good' : 'warning',
-      copy.state === 'RUNNING' && !copy.current ? 'CATCHING UP' : copy.state.replaceAll('_', ' ')),
-    `${copy.running_tasks} on ${copy.workers.length} workers`,
+    createText(copy.current ? '' : 'warning', copy.state === 'RUNNING' && !copy.current ? 'CATCHING UP' : formatState(copy.state)),
+    String(copy.running_tasks),
+    String(copy.workers.length),
     String(copy.restart_count),
     copy.reason,
-  ]);
+  ]));
   document.getElementById('copies').hidden = rows.length < 2;
-  replaceContent('copies',
+  updateContent('copies',
     createHeading('Copies', 'the first append of a row wins'),
-    createTable(['Copy', 'State', 'Tasks', 'Restarts', 'Reason'], rows));
+    createTable(['Copy', 'State', 'Tasks', 'Workers', 'Restarts', 'Reason'], rows));
 }
 
 function renderJob(job, model) {
-  replaceContent('tiles', ...createTiles(job));
-  replaceContent('stage-summary', describeStages(job.metrics));
-  replaceContent('stages', createStageGraph(job, (job.metrics && model.samples.at(-1)?.rows_per_second) ?? {}));
-  replaceContent('charts', ...CHARTS.map(chart => createChart(chart, model.samples, job.recent_restarts, model.time_ms)));
+  updateContent('tiles', ...createTiles(job));
+  updateContent('stage-summary', describeStages(job.metrics));
+  updateContent('stages', createStageGraph(job, (job.metrics && model.samples.at(-1)?.rows_per_second) ?? {}));
+  updateContent('charts', ...CHARTS.map(chart => createChart(chart, model.samples, job.recent_restarts, model.time_ms)));
   renderCopies(job);
-  renderRestarts(job);
 }
 
 function renderCluster(model) {
   const {cluster, jobs} = model.view;
-  const selectedJob = jobs.find(job => job.name === model.selected_job);
-  replaceContent('cluster', `${cluster.leader_id} · ${formatTime(model.time_ms)}`);
-  replaceContent('jobs', ...jobs.map(job => createElement('a',
-    {href: `?job=${encodeURIComponent(job.name)}`, ...(job === selectedJob ? {'aria-current': 'page'} : {})},
-    createText(SEVERITY_BY_STATE[job.state] ?? 'muted', '● '), job.name)));
+  const selectedJob = jobs.findLast(job => job.name === model.selected_job);
+  const warnings = createWarnings(model.view, selectedJob);
+  updateContent('cluster', `${cluster.leader_id} · ${formatTime(model.time_ms)}`);
+  updateContent('jobs', ...jobs.map(job => createElement('a',
+    {
+      'data-key': job.name,
+      href: `?job=${encodeURIComponent(job.name)}`,
+      title: formatState(job.timeliness.state).toLowerCase(),
+      ...(job === selectedJob ? {'aria-current': 'page'} : {}),
+    },
+    createText(SEVERITY_BY_TIMELINESS[job.timeliness.state], '● '), job.name)));
   document.getElementById('job').hidden = !selectedJob;
-  document.getElementById('no-job').hidden = Boolean(selectedJob);
+  const requestedName = new URLSearchParams(location.search).get('job');
   if (selectedJob) {
+    renderTimeliness(selectedJob, ...warnings);
     renderJob(selectedJob, model);
+  } else if (requestedName) {
+    renderVerdict('warning', 'No such job', `The cluster has no job named ${requestedName}.`, ...warnings);
+  } else {
+    renderVerdict('muted', 'No job has been submitted', '', ...warnings);
   }
+  renderHistory(cluster, selectedJob);
   renderNodes(cluster);
 }
 
-/** With a message, dims the last data and links to every coordinator. */
-function showNotice(message) {
-  const links = Object.entries(coordinatorUrls).map(([id, url]) => createElement('a', {href: url + location.search}, id));
-  replaceContent('notice', message, ...links);
-  document.getElementById('notice').hidden = message === '';
-  document.querySelector('main').classList.toggle('stale', message !== '');
-}
-
-function renderModel(model) {
-  const coordinator = model.view.coordinator;
-  coordinatorUrls = model.coordinator_urls;
-  if (coordinator.leader) {
-    renderCluster(model);
-    showNotice('');
-  } else if (coordinator.leader_id !== coordinator.node_id && Object.hasOwn(coordinatorUrls, coordinator.leader_id)) {
-    location.replace(coordinatorUrls[coordinator.leader_id] + location.search);
-  } else {
-    showNotice(`There is no active coordinator. ${coordinator.node_id}: ${coordinator.recovery_status ?? 'waiting for an election'}.`);
+/** `model` is null if this coordinator does not respond. Goes to another coordinator, or explains why there is no data. */
+async function handleMissingStatus(model) {
+  const coordinator = model?.view.coordinator;
+  const others = lastModel === null ? [] : await probeOtherCoordinators(lastModel);
+  const target = others.find(({id, reachable}) => reachable && (model === null || id === coordinator.leader_id));
+  let detail = 'This coordinator does not respond.';
+  if (others.some(({id}) => id === coordinator?.leader_id)) {
+    detail = `${coordinator.node_id} is a standby of ${coordinator.leader_id}.`;
+  } else if (model !== null) {
+    detail = `There is no active coordinator. ${coordinator.node_id}: ${coordinator.recovery_status ?? 'waiting for an election'}.`;
+  }
+  renderVerdict('bad', UNKNOWN_HEADLINE, detail, createElement('p', {class: 'links'}, ...createCoordinatorLinks(others)));
+  if (target) {
+    location.replace(target.url);
   }
 }
 
@@ -152,12 +184,18 @@ async function fetchModel() {
 }
 
 async function refreshPage() {
-  const model = await fetchModel();
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
-  if (model === null) {
-    showNotice('This coordinator does not respond, so the data is old. Try another:');
-  } else {
-    renderModel(model);
+  try {
+    const model = await fetchModel();
+    const current = model?.view.coordinator.leader ?? false;
+    lastModel = model ?? lastModel;
+    document.body.classList.toggle('stale', !current);
+    if (current) {
+      renderCluster(model);
+    } else {
+      await handleMissingStatus(model);
+    }
+  } finally {
+    setTimeout(refreshPage, POLL_INTERVAL_MS);
   }
 }
 

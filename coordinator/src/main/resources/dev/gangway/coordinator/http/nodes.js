@@ -1,6 +1,6 @@
 // Slots and node health: one cell for each worker, and one row for each other node.
 import {
-  createElement, createHeading, createTable, createText, formatBytes, formatDuration, replaceContent,
+  createElement, createHeading, createRow, createTable, createText, formatBytes, formatDuration, updateContent,
 } from './elements.js';
 
 const HIGH_MEMORY_RATIO = 0.85;
@@ -14,16 +14,21 @@ function createStateText(node) {
   return createText(selectSeverity(node), node.state);
 }
 
-function createWorkerCell(worker) {
+/** The number at the end of each id if those differ, and otherwise the whole ids. */
+function selectLabels(workers) {
+  const numbers = workers.map(worker => worker.id.match(/\d{1,4}$/)?.[0]);
+  return numbers.includes(undefined) || new Set(numbers).size < workers.length ? workers.map(worker => worker.id) : numbers;
+}
+
+function createWorkerCell(worker, label) {
   const memoryRatio = worker.memory_limit_bytes > 0 ? worker.state_bytes / worker.memory_limit_bytes : 0;
   const memoryBar = createElement('div', {class: memoryRatio >= HIGH_MEMORY_RATIO ? 'memory high' : 'memory'});
   memoryBar.style.width = `${Math.min(100, 100 * memoryRatio)}%`;
   const title = `${worker.id} on ${worker.host}: ${worker.state}\n`
     + `${worker.used_slot_count} of ${worker.slot_count} slots\n`
-    + `state ${formatBytes(worker.state_bytes)} of ${formatBytes(worker.memory_limit_bytes)}`;
+    + (worker.alive ? `state ${formatBytes(worker.state_bytes)} of ${formatBytes(worker.memory_limit_bytes)}` : '');
   const className = worker.state !== 'UP' ? selectSeverity(worker) : worker.used_slot_count > 0 ? 'used' : '';
-  const label = worker.id.match(/\d{1,4}$/)?.[0] ?? worker.id.slice(-4);
-  return createElement('div', {class: `worker ${className}`, title}, label, memoryBar);
+  return createElement('div', {class: `worker ${className}`, 'data-key': worker.id, title}, label, memoryBar);
 }
 
 function renderWorkers(cluster) {
@@ -31,25 +36,36 @@ function renderWorkers(cluster) {
     .sort((first, second) => first.id.localeCompare(second.id, 'en', {numeric: true}));
   const problems = workers.filter(worker => worker.state !== 'UP');
   const problemRows = problems.slice(0, MAX_LISTED_PROBLEMS)
-    .map(worker => [worker.id, createStateText(worker), worker.detail ?? '']);
-  replaceContent('workers',
+    .map(worker => createRow(worker.id, [worker.id, createStateText(worker), worker.detail ?? '']));
+  const labels = selectLabels(workers);
+  updateContent('workers',
     createHeading('Workers', `${workers.length - problems.length} of ${workers.length} up · `
       + `${cluster.free_slots} of ${cluster.total_slots} slots free · shaded: has tasks · bar: memory`),
-    createElement('div', {class: 'worker-grid'}, ...workers.map(createWorkerCell)),
+    createElement('div', {class: 'worker-grid'}, ...workers.map((worker, index) => createWorkerCell(worker, labels[index]))),
     problems.length > 0 ? createTable(['Worker', 'State', 'Detail'], problemRows) : '');
 }
 
 function createServerRow(node) {
-  const isLiveLogNode = node.role === 'log' && node.alive;
-  return [
+  const formatLogValue = text => (node.role !== 'log' ? '' : node.alive ? text : 'unknown');
+  const coordinatorRole = node.leader ? 'active' : node.alive ? 'standby' : '';
+  return createRow(node.id, [
     node.id,
     createStateText(node),
-    node.role === 'log' ? `leads ${node.led_shard_count} of ${node.replica_count}` : node.leader ? 'active' : 'standby',
-    isLiveLogNode ? formatBytes(node.free_disk_bytes) : '',
-    node.disk_remaining_ms == null ? '' : formatDuration(node.disk_remaining_ms),
-    isLiveLogNode ? formatDuration(node.clock_offset_ms) : '',
+    node.role === 'log' ? `leads ${node.led_shard_count} of ${node.replica_count}` : coordinatorRole,
+    formatLogValue(formatBytes(node.free_disk_bytes)),
+    formatLogValue(node.disk_remaining_ms === null ? 'no growth' : formatDuration(node.disk_remaining_ms)),
+    formatLogValue(formatDuration(node.clock_offset_ms)),
     node.detail ?? '',
-  ];
+  ]);
+}
+
+/** One row for each distinct detail, such as a replica that is being copied. */
+function createShardRows(shards) {
+  return [...new Set(shards.map(shard => shard.detail))].filter(detail => detail !== null).slice(0, MAX_LISTED_PROBLEMS)
+    .map(detail => {
+      const ids = shards.filter(shard => shard.detail === detail).map(shard => shard.id);
+      return createRow(ids[0], [ids.length > MAX_LISTED_PROBLEMS ? `${ids.length} shards` : ids.join(', '), detail]);
+    });
 }
 
 function renderServers(cluster) {
@@ -60,13 +76,16 @@ function renderServers(cluster) {
   if (cluster.unavailable_shard_count > 0) {
     heading.append(createText('legend bad', `${cluster.unavailable_shard_count} unavailable`));
   }
-  const warnings = cluster.warnings.map(warning => createElement('p', {}, createText('warning', warning)));
-  replaceContent('servers', heading, ...warnings, createTable(
+  const shardRows = createShardRows(cluster.shards);
+  updateContent('servers', heading, createTable(
     ['Node', 'State', 'Role', 'Free disk', 'Disk lasts', 'Clock offset', 'Detail'],
-    cluster.nodes.filter(node => node.role !== 'worker').map(createServerRow)));
+    cluster.nodes.filter(node => node.role !== 'worker').map(createServerRow)),
+    shardRows.length > 0 ? createTable(['Shards', 'Replicas'], shardRows) : '');
 }
 
 export function renderNodes(cluster) {
+  document.getElementById('workers').hidden = false;
+  document.getElementById('servers').hidden = false;
   renderWorkers(cluster);
   renderServers(cluster);
 }

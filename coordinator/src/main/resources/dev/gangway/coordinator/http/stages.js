@@ -2,31 +2,45 @@
 import {createSvgElement, formatCount, formatPercent} from './elements.js';
 
 const BOX_WIDTH = 200;
-const BOX_HEIGHT = 44;
+const BOX_PADDING = 12;
 const COLUMN_WIDTH = 290;
-const ROW_HEIGHT = 54;
-const MAX_LABEL_LENGTH = 24;
+const ROW_GAP = 10;
+const LINE_HEIGHT = 16;
+// In the monospace font of the boxes.
+const LINE_PATTERN = /.{1,23}/gsu;
 
-function shortenLabel(text) {
-  return text.length > MAX_LABEL_LENGTH ? `${text.slice(0, MAX_LABEL_LENGTH - 1)}…` : text;
+function splitLines(text) {
+  return text.match(LINE_PATTERN) ?? [];
 }
 
 function formatRate(perSecond) {
-  return perSecond === undefined ? '' : `${formatCount(Math.round(perSecond))}/s`;
+  return perSecond === undefined || perSecond === null ? '' : `${formatCount(perSecond)}/s`;
+}
+
+/** Names are wrapped, never shortened, so every box has the height of the longest one and of one more line. */
+function computeBoxHeight(job) {
+  const names = [job.input_topic, ...job.stages.flatMap(stage => [stage.output_topic ?? '', `by ${stage.key_field}`])];
+  return BOX_PADDING + LINE_HEIGHT * (1 + Math.max(...names.map(name => splitLines(name).length)));
 }
 
 class Graph {
   element = createSvgElement('svg', {role: 'img', 'aria-label': 'Stage graph'});
 
+  constructor(boxHeight) {
+    this.boxHeight = boxHeight;
+  }
+
   addBox(column, row, kind, title, subtitle) {
     const x = 1 + column * COLUMN_WIDTH;
-    const y = 1 + row * ROW_HEIGHT;
+    const y = 1 + row * (this.boxHeight + ROW_GAP);
+    const createLines = (className, text, firstLine) =>
+      createSvgElement('text', {class: className, y: y + 2 + firstLine * LINE_HEIGHT},
+        ...splitLines(text).map(line => createSvgElement('tspan', {x: x + 10, dy: LINE_HEIGHT}, line)));
     this.element.append(createSvgElement('g', {},
-      createSvgElement('title', {}, `${title}, ${subtitle}`),
-      createSvgElement('rect', {class: `box ${kind}`, x, y, width: BOX_WIDTH, height: BOX_HEIGHT, rx: 6}),
-      createSvgElement('text', {class: 'box-title', x: x + 10, y: y + 18}, shortenLabel(title)),
-      createSvgElement('text', {x: x + 10, y: y + 35}, shortenLabel(subtitle))));
-    return {left: x, right: x + BOX_WIDTH, y: y + BOX_HEIGHT / 2};
+      createSvgElement('rect', {class: `box ${kind}`, x, y, width: BOX_WIDTH, height: this.boxHeight, rx: 6}),
+      createLines('box-title', title, 0),
+      createLines('', subtitle, splitLines(title).length)));
+    return {left: x, right: x + BOX_WIDTH, y: y + this.boxHeight / 2};
   }
 
   addEdge(from, to, label, severity = '', note = '') {
@@ -44,12 +58,12 @@ class Graph {
 
 /** `rowsPerSecond` is by stage id. */
 export function createStageGraph(job, rowsPerSecond) {
-  const graph = new Graph();
+  const graph = new Graph(computeBoxHeight(job));
   const inputRate = formatRate(job.metrics?.records_per_second);
-  const backpressure = job.metrics?.backpressure_ratio ?? 0;
+  const backpressure = job.metrics?.backpressure_ratio ?? null;
   const severity = backpressure >= 0.5 ? 'bad' : backpressure >= 0.1 ? 'warning' : '';
   const addSourceEdge = (from, to) =>
-    graph.addEdge(from, to, inputRate, severity, job.metrics ? `wait ${formatPercent(backpressure)}` : '');
+    graph.addEdge(from, to, inputRate, severity, backpressure === null ? '' : `wait ${formatPercent(backpressure)}`);
   const deduplicate = job.stages.find(stage => stage.kind === 'deduplicate');
   const windows = job.stages.filter(stage => stage.kind === 'window');
   const windowColumn = deduplicate ? 3 : 2;
@@ -77,7 +91,7 @@ export function createStageGraph(job, rowsPerSecond) {
       addSourceEdge(source, box);
     }
   });
-  const height = (Math.max(1, firstWindowRow + windows.length) - 1) * ROW_HEIGHT + BOX_HEIGHT + 2;
+  const height = Math.max(1, firstWindowRow + windows.length) * (graph.boxHeight + ROW_GAP) - ROW_GAP + 2;
   graph.element.setAttribute('viewBox', `0 0 ${(windowColumn + 1) * COLUMN_WIDTH + BOX_WIDTH + 2} ${height}`);
   return graph.element;
 }

@@ -98,11 +98,14 @@ class AdminHttpServerTest {
                 .contains(
                         "gangway_coordinator_leader{node=\"coordinator-0\"} 1.0",
                         "gangway_node_disk_remaining_seconds{node=\"log-0\",role=\"log\"} 172800.0",
+                        "gangway_job_results_delayed_seconds{job_name=\"card-velocity\"} 0.0",
                         "gangway_node_up{node=\"worker-37\",role=\"worker\"} 0.0",
                         "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0",
                         "gangway_job_watermark_hold_start_time_seconds{cause=\"backlog\",job_name=\"card-velocity\"} 1.80000000005E9",
                         "gangway_job_covering_out_of_orderness_seconds{job_name=\"card-velocity\"} 0.18",
                         "gangway_job_commit_latency_seconds{job_name=\"card-velocity\",percentile=\"99\"} 0.021");
+        coordinator.outage = true;
+        String allMetrics = metrics + getPage("/metrics");
         List<String> alertMetricNames = Pattern.compile("gangway_\\w+")
                 .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yaml")))
                 .results()
@@ -110,7 +113,20 @@ class AdminHttpServerTest {
                 .toList();
         assertThat(alertMetricNames)
                 .isNotEmpty()
-                .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name + " "));
+                .allSatisfy(name -> assertThat(allMetrics).contains("# TYPE " + name + " "));
+    }
+
+    @Test
+    void outageExportsTheDelayAndOmitsUnknownMeasurements() throws IOException {
+        coordinator.outage = true;
+
+        assertThat(getPage("/metrics").lines().filter(line -> line.contains("card-velocity")))
+                .contains(
+                        "gangway_job_results_delayed_seconds{job_name=\"card-velocity\"} 45.0",
+                        "gangway_job_results_delay_cause{cause=\"" + StatusFixtures.OUTAGE
+                                + "\",job_name=\"card-velocity\"} 1.0",
+                        "gangway_job_records_total{class=\"late\",job_name=\"card-velocity\"} 12.0")
+                .noneMatch(line -> line.contains("latency") || line.contains("input_lag") || line.contains("ratio{"));
     }
 
     @Test

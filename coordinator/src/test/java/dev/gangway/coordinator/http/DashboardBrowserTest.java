@@ -1,37 +1,46 @@
 package dev.gangway.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
-import java.io.File;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Renders the page in headless Chromium. Skipped if {@code chromium} is not on the PATH. */
+/** Uses the page in headless Chromium. Skipped if {@code chromium} is not on the PATH. */
 class DashboardBrowserTest {
-    @TempDir
-    Path directory;
+    private static final String TEXT = "document.body.innerText";
+    private static final String VERDICT = "document.getElementById('verdict').innerText";
+
+    private static Browser browser;
+
+    @BeforeAll
+    static void startBrowser(@TempDir Path profileDirectory) throws Exception {
+        browser = new Browser(profileDirectory);
+    }
+
+    @AfterAll
+    static void stopBrowser() {
+        if (browser != null) {
+            browser.close();
+        }
+    }
+
+    private static void openPage(FakeCoordinator coordinator, String query) throws Exception {
+        browser.openPage("http://" + coordinator.address + "/" + query);
+    }
 
     @Test
-    void showsEveryWorkerAndKeepsNamesAsText() throws IOException, InterruptedException {
+    void showsEveryWorkerAndKeepsNamesAsText() throws Exception {
         try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
-            await().atMost(Duration.ofSeconds(30))
-                    .until(() -> coordinator
-                            .exchangeText("GET /dashboard.json HTTP/1.1\nHost: localhost", "")
-                            .contains("\"rows_per_second\":{\"0\""));
+            openPage(coordinator, "");
 
-            String page = renderPage(coordinator.address);
+            String page = browser.waitForValue("document.documentElement.outerHTML", "1.98M/s");
 
             assertThat(page.split("class=\"worker[ \"]", -1)).hasSize(150 + 1);
             assertThat(page)
@@ -43,57 +52,121 @@ class DashboardBrowserTest {
                             "wait 14%",
                             "connection closed");
             assertThat(page).contains("class=\"restart\"", "held by partition 17, producer 4 (backlog)");
-            assertThat(page).contains("&lt;img src=x", "<title>Gangway</title>").doesNotContain("<img");
+            assertThat(page)
+                    .contains("&lt;img src=x", "<title>Results are on time · Gangway</title>")
+                    .doesNotContain("<img", "slowest");
         }
     }
 
     @Test
-    void explainsWhyThereIsNoLeader() throws IOException, InterruptedException {
-        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", false, null)) {
-            coordinator.recoveryStatus = "waiting for coordinator-2";
+    void outageReplacesTheVerdictAndTheMeasurements() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            openPage(coordinator, "");
+            browser.waitForValue(VERDICT, "Results are on time");
 
-            assertThat(renderPage(coordinator.address))
-                    .contains("There is no active coordinator. coordinator-0: waiting for coordinator-2");
+            coordinator.outage = true;
+
+            assertThat(browser.waitForValue(VERDICT, "delayed for 45 s")).contains(StatusFixtures.OUTAGE);
+            assertThat(browser.evaluateScript(TEXT))
+                    .contains("Output latency, P99\nunknown", "unread: unknown", "12 late", "log outage\tongoing")
+                    .doesNotContain("wait 0%", "NaN");
+            assertThat(browser.evaluateScript("document.querySelectorAll('#verdict.good, #job .good').length"))
+                    .isEqualTo("0");
         }
     }
 
-    /** Returns the document after its scripts have run. */
-    private String renderPage(Address address) throws IOException, InterruptedException {
-        Optional<Path> chromium = Pattern.compile(File.pathSeparator)
-                .splitAsStream(System.getenv("PATH"))
-                .map(pathEntry -> Path.of(pathEntry, "chromium"))
-                .filter(Files::isExecutable)
-                .findFirst();
-        assumeTrue(chromium.isPresent(), "chromium is not installed");
-        List<String> command = new ArrayList<>(List.of(
-                chromium.get().toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + directory.resolve("profile"),
-                "--virtual-time-budget=500",
-                "--dump-dom",
-                "http://" + address + "/"));
-        if (System.getProperty("user.name").equals("root")) {
-            // Chromium does not start as root with its sandbox.
-            command.add("--no-sandbox");
+    @Test
+    void refreshKeepsFocusSelectionAndAClickInProgress() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            openPage(coordinator, "");
+            browser.waitForValue(TEXT, "connection closed");
+            sendMouseEvent("mousePressed");
+            browser.evaluateScript(
+                    "document.querySelector('nav a').focus();"
+                            + "getSelection().selectAllChildren(document.querySelector('#history tr:last-child td:last-child'))");
+
+            // The outage also inserts a row above the selected one.
+            coordinator.outage = true;
+            browser.waitForValue(TEXT, "log outage");
+
+            assertThat(browser.evaluateScript("document.activeElement.textContent"))
+                    .endsWith("card-velocity");
+            assertThat(browser.evaluateScript("getSelection().toString()")).isEqualTo("connection closed");
+            sendMouseEvent("mouseReleased");
+            browser.waitForValue("location.search", "?job=card-velocity");
         }
-        Path documentFile = directory.resolve("document.html");
-        Process process = new ProcessBuilder(command)
-                .redirectOutput(documentFile.toFile())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        try {
-            assertThat(process.waitFor(120, TimeUnit.SECONDS)).isTrue();
-        } finally {
-            process.descendants().forEach(ProcessHandle::destroyForcibly);
-            process.destroyForcibly();
+    }
+
+    /** At the center of the first job's link. */
+    private static void sendMouseEvent(String type) throws Exception {
+        String bounds = "document.querySelector('nav a').getBoundingClientRect()";
+        double x = Double.parseDouble(browser.evaluateScript(bounds + ".x + " + bounds + ".width / 2"));
+        double y = Double.parseDouble(browser.evaluateScript(bounds + ".y + " + bounds + ".height / 2"));
+        browser.callMethod(
+                "Input.dispatchMouseEvent", Map.of("type", type, "x", x, "y", y, "button", "left", "clickCount", 1));
+    }
+
+    @Test
+    void unknownJobNameShowsNoOtherJob() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            openPage(coordinator, "?job=missing");
+
+            assertThat(browser.waitForValue(TEXT, "no job named missing"))
+                    .contains("148 of 150 up")
+                    .doesNotContain("RUNNING", "on time");
         }
-        return Files.readString(documentFile);
+    }
+
+    @Test
+    void longNamesStayCompleteAndInsideTheLayout() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", true, null)) {
+            String name = "W".repeat(230) + "-1";
+            coordinator.jobName = name;
+            openPage(coordinator, "");
+            browser.waitForValue(TEXT, name);
+
+            assertThat(browser.evaluateScript("document.querySelector('#stages .topic + .box-title').textContent"))
+                    .isEqualTo(name + "-input");
+            assertThat(browser.evaluateScript("document.documentElement.scrollWidth <= innerWidth"))
+                    .isEqualTo("true");
+            assertThat(browser.evaluateScript("[...document.querySelectorAll('#stages g')].every(box =>"
+                            + " box.getBBox().width === box.firstChild.getBBox().width"
+                            + " && box.getBBox().height === box.firstChild.getBBox().height)"))
+                    .isEqualTo("true");
+        }
+    }
+
+    @Test
+    void explainsWhyThereIsNoLeader() throws Exception {
+        try (FakeCoordinator coordinator = new FakeCoordinator("coordinator-0", false, null)) {
+            coordinator.recoveryStatus = "waiting for coordinator-2";
+            openPage(coordinator, "");
+
+            browser.waitForValue(VERDICT, "There is no active coordinator. coordinator-0: waiting for coordinator-2");
+        }
+    }
+
+    @Test
+    void followsAFailoverAndNeverOpensTheDeadCoordinator() throws Exception {
+        List<Address> addresses = List.of(TestPorts.allocateAddress(), TestPorts.allocateAddress());
+        Map<String, Address> addressesById =
+                Map.of("coordinator-0", addresses.get(0), "coordinator-1", addresses.get(1));
+        try (FakeCoordinator standby = new FakeCoordinator("coordinator-1", addressesById, false, null)) {
+            standby.leaderId = "coordinator-0";
+            try (FakeCoordinator leader = new FakeCoordinator("coordinator-0", addressesById, true, null)) {
+                openPage(standby, "?job=card-velocity");
+                browser.waitForValue(VERDICT, "Results are on time");
+                assertThat(browser.evaluateScript("location.host")).isEqualTo(leader.address.toString());
+            }
+
+            assertThat(browser.waitForValue(VERDICT, "coordinator-0 (unreachable)"))
+                    .contains("unknown whether");
+            assertThat(browser.evaluateScript("document.links.length")).isEqualTo("0");
+            standby.leading = true;
+
+            browser.waitForValue(VERDICT, "Results are on time");
+            assertThat(browser.evaluateScript("location.href"))
+                    .isEqualTo("http://" + standby.address + "/?job=card-velocity");
+        }
     }
 }

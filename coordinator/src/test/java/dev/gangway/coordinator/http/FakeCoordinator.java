@@ -37,6 +37,9 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     final List<Call> calls = new CopyOnWriteArrayList<>();
     final Address address;
     volatile boolean leading;
+    volatile boolean outage;
+    volatile String jobName = "card-velocity";
+    volatile @Nullable String leaderId;
     volatile @Nullable String recoveryStatus;
 
     /** Returns the result of a call with an argument, or null for the fixture. */
@@ -46,19 +49,25 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     private final AdminHttpServer server;
 
     FakeCoordinator(String nodeId, boolean leading, @Nullable TlsCredentials credentials) {
+        this(nodeId, Map.of(nodeId, TestPorts.allocateAddress()), leading, credentials);
+    }
+
+    FakeCoordinator(
+            String nodeId, Map<String, Address> addresses, boolean leading, @Nullable TlsCredentials credentials) {
         this.leading = leading;
-        address = TestPorts.allocateAddress();
+        address = addresses.get(nodeId);
         AdminService service = (AdminService) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {AdminService.class},
                 (proxy, method, arguments) -> answerCall(method.getName(), arguments));
-        server = new AdminHttpServer(new AdminHttpConfig(nodeId, Map.of(nodeId, address), credentials), service, this);
+        server = new AdminHttpServer(new AdminHttpConfig(nodeId, addresses, credentials), service, this);
         server.start();
     }
 
     private CompletableFuture<?> answerCall(String methodName, Object @Nullable [] arguments) {
         if (!leading) {
-            return CompletableFuture.failedFuture(new AdminException(AdminError.Kind.NOT_LEADER, "not the leader"));
+            return CompletableFuture.failedFuture(
+                    new AdminException(new AdminError(AdminError.Kind.NOT_LEADER, "not the leader", leaderId)));
         }
         if (arguments != null) {
             Call call = new Call(methodName, arguments[0]);
@@ -74,7 +83,7 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
                     case "getClusterStatus" -> StatusFixtures.createCluster();
                     case "listJobs" ->
                         List.of(
-                                StatusFixtures.createJob("card-velocity", startMs, elapsedS),
+                                StatusFixtures.createJob(jobName, startMs, elapsedS, outage),
                                 StatusFixtures.createJob(StatusFixtures.MARKUP, startMs, 0));
                     case "listTopics" -> List.of(TOPIC);
                     case "createTopic", "alterTopic", "describeTopic" -> TOPIC;

@@ -1,11 +1,14 @@
 package dev.gangway.coordinator.http;
 
 import dev.gangway.protocol.admin.ClusterStatus;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobMetrics;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.ShardStatus;
+import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The status of a cluster with 150 workers, one of them down and one excluded. */
 final class StatusFixtures {
+    static final String OUTAGE = "shards of the log are unavailable, because log-1, log-2 are down";
     static final String MARKUP = "<img src=x onerror=\"document.title='injected'\">";
 
     private static final long GIB = 1L << 30;
@@ -61,7 +65,8 @@ final class StatusFixtures {
                 List.of(shard),
                 null,
                 List.of(),
-                null);
+                null,
+                List.of());
     }
 
     static NodeStatus createNode(
@@ -91,34 +96,67 @@ final class StatusFixtures {
 
     /** The counters grow with {@code elapsedS}. */
     static JobStatus createJob(String name, long restartTimeMs, long elapsedS) {
+        return createJob(name, restartTimeMs, elapsedS, false);
+    }
+
+    /** During an {@code outage} of the log, the results are delayed and the measurements are unknown. */
+    static JobStatus createJob(String name, long restartTimeMs, long elapsedS, boolean outage) {
+        Timeliness timeliness = outage
+                ? new Timeliness(Timeliness.State.DELAYED, 46_500L, 1_500, 45_000L, OUTAGE)
+                : new Timeliness(Timeliness.State.ON_TIME, 575 + elapsedS % 9, 1_500, null, "");
+        List<Incident> incidents = outage
+                ? List.of(new Incident(Incident.Kind.LOG_OUTAGE, "", restartTimeMs + 1, null, OUTAGE))
+                : List.of();
         long recordCount = 2_000_000 * (elapsedS + 1);
         JobMetrics.Latency outputLatency = new JobMetrics.Latency(82, 110.0 + elapsedS % 7, 140);
-        JobMetrics metrics = new JobMetrics(
-                recordCount,
-                12,
-                0,
-                0,
-                3,
-                recordCount / 100,
-                2e6,
-                9000 + elapsedS % 5 * 1000,
-                75 + elapsedS % 9,
-                600_000_000,
-                30 * GIB,
-                0.14,
-                0.4,
-                25,
-                new JobMetrics.Latency(9, 21, 30),
-                outputLatency,
-                Map.of("append", new JobMetrics.Latency(4, 9, 12)),
-                "worker-12",
-                180L);
+        JobMetrics metrics = outage
+                ? new JobMetrics(
+                        recordCount,
+                        12,
+                        0,
+                        0,
+                        3,
+                        recordCount / 100,
+                        null,
+                        null,
+                        46_500L,
+                        null,
+                        null,
+                        null,
+                        null,
+                        25,
+                        null,
+                        null,
+                        Map.of(),
+                        null,
+                        null)
+                : new JobMetrics(
+                        recordCount,
+                        12,
+                        0,
+                        0,
+                        3,
+                        recordCount / 100,
+                        2e6,
+                        9000L + elapsedS % 5 * 1000,
+                        75L + elapsedS % 9,
+                        600_000_000L,
+                        30 * GIB,
+                        0.14,
+                        0.4,
+                        25,
+                        new JobMetrics.Latency(9, 21, 30),
+                        outputLatency,
+                        Map.of("append", new JobMetrics.Latency(4, 9, 12)),
+                        null,
+                        180L);
         List<JobStatus.Stage> stages = List.of(
                 new JobStatus.Stage(0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100),
                 new JobStatus.Stage(1, "window", "card_id", "card-counts", recordCount * 98 / 100),
                 new JobStatus.Stage(2, "window", "merchant_id", "merchant-counts", recordCount / 2));
         return new JobStatus(
                 name,
+                timeliness,
                 JobState.RUNNING,
                 "",
                 2,
@@ -132,11 +170,13 @@ final class StatusFixtures {
                 0,
                 null,
                 List.of(),
-                "authorizations",
+                name + "-input",
                 stages,
                 List.of("worker-0"),
                 1,
-                List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", 640L)),
+                List.of(new JobStatus.Restart(restartTimeMs, "worker-37", "connection closed", false, 640L, null)),
+                incidents,
+                new RecordCounts(recordCount + 12, 12, recordCount / 100, 0, 0, 3),
                 new JobStatus.WatermarkHolder(
                         17,
                         1_800_000_000_000L,

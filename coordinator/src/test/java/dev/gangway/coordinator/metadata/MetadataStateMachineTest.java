@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.fixtures.JobSpecs;
+import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.RecordCounts;
@@ -78,10 +79,13 @@ class MetadataStateMachineTest {
     }
 
     private static Change createAttempt() {
+        return createAttempt(new JobStatus.Restart(1, null, "cause", false));
+    }
+
+    private static Change createAttempt(JobStatus.Restart restart) {
         TaskGroup group =
                 new TaskGroup(1, List.of(new TaskGroup.Member("worker", 1, 0, new Address("host", 1))), List.of());
-        return new Change.BeginAttempt(
-                1, JobState.RECOVERING, "", group, new JobStatus.Restart(1, null, "cause", null));
+        return new Change.BeginAttempt(1, JobState.RECOVERING, "", group, restart);
     }
 
     @BeforeEach
@@ -101,6 +105,28 @@ class MetadataStateMachineTest {
                 List.of(),
                 false);
         stateMachine.applyCommand(proposeChanges(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
+    }
+
+    @Test
+    void frequentEntriesDisplaceNoOtherKindFromTheHistory() {
+        Incident outage = new Incident(Incident.Kind.LOG_OUTAGE, "", 1, 2L, "outage");
+        Incident openDelay = new Incident(Incident.Kind.DELAYED_RESULTS, "other", 1, null, "open");
+        stateMachine.applyCommand(proposeChanges(new Change.PutIncident(outage), new Change.PutIncident(openDelay)));
+        for (long timeMs = 10; timeMs < 60; timeMs++) {
+            Incident delay = new Incident(Incident.Kind.DELAYED_RESULTS, "job", timeMs, null, "delay");
+            stateMachine.applyCommand(proposeChanges(
+                    createAttempt(new JobStatus.Restart(timeMs, null, "move", true)),
+                    new Change.PutIncident(delay),
+                    new Change.PutIncident(delay.withEnd(timeMs))));
+        }
+
+        assertThat(getCommitted().getJob(1).history().recentRestarts())
+                .extracting(JobStatus.Restart::timeMs)
+                .hasSize(1 + 10)
+                .startsWith(1L, 50L);
+        assertThat(getCommitted().getIncidents().incidents())
+                .hasSize(2 + IncidentHistory.MAX_ENDED_PER_KIND)
+                .startsWith(outage, openDelay);
     }
 
     @Test

@@ -198,7 +198,8 @@ public final class AdminClient {
         }
     }
 
-    private Address findLeader() {
+    /** Waits for an active coordinator, and returns its HTTP address. */
+    public Address findLeader() {
         try {
             return locator.findLeader(leaderTimeout.toMillis());
         } catch (InterruptedException e) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why the coordinators wait for missing metadata; null if they do not
  * @param warnings conditions that an operator should end, such as a refused node
  * @param lastDataLoss the report of the last {@code --accept-data-loss}
+ * @param incidents the recent ones, without the jobs' delays
  */
 public record ClusterStatus(
         String clusterId,
@@ -26,4 +27,5 @@ public record ClusterStatus(
         List<ShardStatus> shards,
         @Nullable String waitingFor,
         List<String> warnings,
-        @Nullable DataLossReport lastDataLoss) {}
+        @Nullable DataLossReport lastDataLoss,
+        List<Incident> incidents) {}

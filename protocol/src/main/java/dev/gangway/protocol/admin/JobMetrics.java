@@ -5,18 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measurements of a job, summed over its members. The counts of records are the job's totals up to its committed watermark.
+ * A measurement is null while it is unknown: some member has not reported it recently, or no rows have become durable.
  *
  * @param onTimeCount includes the copies that deduplication drops
  * @param lateCount late canonical copies
- * @param inputLag records in the input topic that the job has not read
- * @param watermarkLagMs the coordinator's wall clock minus the committed watermark; 0 for a backfill
+ * @param inputLag records in the input topic that the job has not read; null while the input is unavailable
+ * @param watermarkLagMs the coordinator's wall clock minus the committed watermark; null for a backfill
  * @param backpressureRatio the largest share of the last second in which a member's sources waited for credits
  * @param busyRatio the largest share of the last second that a member spent in operators
  * @param epochIntervalMs the distance between barriers
  * @param commitLatency from the last source's barrier until its rows are durable
- * @param outputLatency the age of a barrier's oldest possible row when it becomes durable; 0 for a backfill
- * @param stepLatencies that age when the source sends the barrier, then each step until its rows are durable
- * @param slowestWorker the worker that most often finished a barrier last, in the period of the latencies
+ * @param outputLatency the age of a barrier's oldest possible row when it becomes durable; null for a backfill
+ * @param stepLatencies that age when the source sends the barrier, then each step until its rows are durable; only the known ones
+ * @param slowestWorker the worker that finished most of the recent barriers long after the median member; usually null
  * @param coveringOutOfOrdernessMs the {@code max_out_of_orderness} with which no event of this attempt would have been late; null if none was
  */
 public record JobMetrics(
@@ -26,16 +27,16 @@ public record JobMetrics(
         long futureCount,
         long malformedCount,
         long duplicateCount,
-        double recordsPerSecond,
-        long inputLag,
-        long watermarkLagMs,
-        long retainedIdCount,
-        long stateBytes,
-        double backpressureRatio,
-        double busyRatio,
+        @Nullable Double recordsPerSecond,
+        @Nullable Long inputLag,
+        @Nullable Long watermarkLagMs,
+        @Nullable Long retainedIdCount,
+        @Nullable Long stateBytes,
+        @Nullable Double backpressureRatio,
+        @Nullable Double busyRatio,
         long epochIntervalMs,
-        Latency commitLatency,
-        Latency outputLatency,
+        @Nullable Latency commitLatency,
+        @Nullable Latency outputLatency,
         Map<String, Latency> stepLatencies,
         @Nullable String slowestWorker,
         @Nullable Long coveringOutOfOrdernessMs) {

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.admin;
 
+import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param startMs the effective time of the first rows, if {@code start_from} sets one
  * @param coverage the outputs whose rows are, or will be, missing or incomplete
  * @param recentRestarts oldest first
+ * @param incidents the job's delays, and the cluster's incidents since its submission
+ * @param totals of the job's whole life, up to its committed watermark
  * @param metrics null unless the job has tasks
  * @param copies as many as {@code replicas}
  */
 public record JobStatus(
         String name,
+        Timeliness timeliness,
         JobState state,
         String reason,
         long attempt,
@@ -39,6 +43,8 @@ public record JobStatus(
         List<String> workers,
         long restartCount,
         List<Restart> recentRestarts,
+        List<Incident> incidents,
+        RecordCounts totals,
         @Nullable WatermarkHolder watermarkHolder,
         @Nullable JobMetrics metrics,
         List<Copy> copies) {
@@ -73,19 +79,20 @@ public record JobStatus(
      * One keyed stage.
      *
      * @param kind {@code deduplicate} or {@code window}
-     * @param rowCount rows written in the current attempt
+     * @param rowCount rows written in the current attempt; null unless every member reports
      */
     public record Stage(
             int stageId,
             String kind,
             String keyField,
             @Nullable String outputTopic,
-            long rowCount) {}
+            @Nullable Long rowCount) {}
 
     /**
      * One restart of the task group.
      *
      * @param node the node that caused it, if any
+     * @param planned false if a failure ended the attempt
      * @param stallMs from the last commit before the restart to the first one after it; null until then
      * @param phases null until the restart is complete
      */
@@ -93,10 +100,15 @@ public record JobStatus(
             long timeMs,
             @Nullable String node,
             String cause,
+            boolean planned,
             @Nullable Long stallMs,
             @Nullable RestartPhases phases) {
-        public Restart(long timeMs, @Nullable String node, String cause, @Nullable Long stallMs) {
-            this(timeMs, node, cause, stallMs, null);
+        public Restart(long timeMs, @Nullable String node, String cause, boolean planned) {
+            this(timeMs, node, cause, planned, null, null);
+        }
+
+        public Restart withTimings(@Nullable Long newStallMs, @Nullable RestartPhases newPhases) {
+            return new Restart(timeMs, node, cause, planned, newStallMs, newPhases);
         }
     }
 

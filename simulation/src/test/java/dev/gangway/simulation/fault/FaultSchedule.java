@@ -240,6 +240,8 @@ public final class FaultSchedule {
                         pendingRepairs.isEmpty() ? cluster.getCoordinators() : List.<SimulatedHost>of())
                 .flatMap(List::stream)
                 .filter(host -> host.isRunning() && choosePercent(random, steppedPercent))
+                // The return of its own disk restarts such a node.
+                .filter(host -> !foreignNodes.hasForeignDisk(host))
                 .toList();
         Duration offset = Duration.ofSeconds(chooseInt(random, -172_800, -2, 2, 3_600, 172_800));
         LOG.info("The clocks of {} have offset={}", hosts, offset);

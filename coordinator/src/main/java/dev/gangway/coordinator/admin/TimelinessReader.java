@@ -1,0 +1,159 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.execution.AttemptMetrics;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.admin.Incident;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.admin.Timeliness;
+import dev.gangway.protocol.admin.Timeliness.State;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.WatermarkHold;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a job's results are on time. The verdict depends only on the committed watermark and the clock, so it
+ * needs no report from a node that may have failed. The reports only explain a delay.
+ */
+final class TimelinessReader {
+    /** The cause of a delay that nothing else explains. */
+    static final String CATCHING_UP = "the job has not caught up with its input";
+
+    /** Beyond {@code max_out_of_orderness}. It covers processing, the commit interval and an ordinary restart. */
+    private static final long MAX_PROCESSING_LAG_MS = 1_000;
+    /** A new job must first commit. Rows flow without a coordinator, so a new one must first collect the missed commits. */
+    private static final long STARTUP_MS = 2_000;
+
+    private final LeaderClock clock;
+    private final MetadataStore store;
+    private final Membership membership;
+    private final LogOutages outages;
+    private long logClockOffsetMs;
+
+    TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership) {
+        this.clock = clock;
+        this.store = store;
+        this.membership = membership;
+        outages = new LogOutages(membership);
+    }
+
+    /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
+    Timeliness assessJob(Job job, JobStatus.Copy copy, @Nullable AttemptMetrics metrics) {
+        long allowedLagMs = computeAllowedLagMs(job.spec().source(), metrics);
+        if (job.state().hasEnded()) {
+            return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is " + job.state());
+        }
+        long nowMs = clock.getWallClockMs();
+        boolean live = job.spec().source().mode() == JobSpec.Mode.LIVE;
+        long watermark = store.getCommitted().listCopies(job).stream()
+                .mapToLong(Job::findEmittedWatermark)
+                .reduce(job.progress().visibleWatermark(), Math::max);
+        Long lagMs = live && Watermarks.toReported(watermark) != Watermarks.MIN
+                ? Math.max(0, nowMs + estimateLogClockOffsetMs() - watermark)
+                : null;
+        if (lagMs != null && lagMs <= allowedLagMs) {
+            return new Timeliness(State.ON_TIME, lagMs, allowedLagMs, null, "");
+        }
+        String fault = describeFault(job, copy);
+        long deadlineMs = Math.max(
+                // The submission is in the future if this coordinator's clock is behind.
+                job.submittedAtMs() > nowMs ? 0 : job.submittedAtMs() + STARTUP_MS,
+                lagMs == null ? job.progress().commitTimeMs() + MAX_PROCESSING_LAG_MS : nowMs - lagMs + allowedLagMs);
+        if (!live && (fault.isEmpty() || nowMs < deadlineMs)) {
+            return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is a backfill");
+        }
+        Incident open = store.getProposed()
+                .getIncidents()
+                .findOpenIncident(Incident.Kind.DELAYED_RESULTS, job.spec().name());
+        if (open == null && nowMs < deadlineMs) {
+            return new Timeliness(State.UNKNOWN, lagMs, allowedLagMs, null, "the job is starting");
+        } else if (open == null && clock.getTimeMs() < STARTUP_MS) {
+            return new Timeliness(State.UNKNOWN, null, allowedLagMs, null, "a coordinator is taking over");
+        }
+        return new Timeliness(
+                State.DELAYED,
+                lagMs,
+                allowedLagMs,
+                Math.max(0, nowMs - (open == null ? deadlineMs : open.startMs())),
+                fault.isEmpty() ? describeRunningJob(metrics) : fault);
+    }
+
+    /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row. */
+    private static long computeAllowedLagMs(JobSpec.Source source, @Nullable AttemptMetrics metrics) {
+        WatermarkHold hold = findHold(metrics);
+        boolean coldStart = hold != null && hold.cause().equalsIgnoreCase(Fault.COLD_START.name());
+        return source.maxOutOfOrdernessMs()
+                + MAX_PROCESSING_LAG_MS
+                + (coldStart ? source.producerTimeoutMs() : 0)
+                + (metrics == null ? 0 : metrics.getIdleLagMs());
+    }
+
+    private static @Nullable WatermarkHold findHold(@Nullable AttemptMetrics metrics) {
+        JobStatus.WatermarkHolder holder = metrics == null ? null : metrics.findWatermarkHolder();
+        return holder == null ? null : holder.hold();
+    }
+
+    /** The median over the live log nodes, or the last one if there are none. This coordinator's own wall clock may be wrong. */
+    private long estimateLogClockOffsetMs() {
+        long[] offsetsMs = membership.getLogNodes().stream()
+                .filter(node -> membership.findLiveLogNode(node.getNodeId()) != null)
+                .mapToLong(node -> node.getClockOffsetMs() - node.getHeartbeat().clockErrorMs())
+                .sorted()
+                .toArray();
+        if (offsetsMs.length > 0) {
+            logClockOffsetMs = offsetsMs[offsetsMs.length / 2];
+        }
+        return logClockOffsetMs;
+    }
+
+    /** Whether the sources can learn the end offsets of the input. */
+    boolean isInputAvailable(Job job) {
+        return describeOutage(streamInputShardIds(job)) == null;
+    }
+
+    /** Empty if the job runs and its shards serve. */
+    private String describeFault(Job job, JobStatus.Copy copy) {
+        String outage = job.needsSlots() && membership.getWitnesses().findRollback() == null
+                ? describeOutage(Stream.concat(streamInputShardIds(job), job.definition().listShardIds().stream()))
+                : null;
+        String state = copy.state() == JobState.RUNNING ? null : "the job is " + copy.state() + ": " + copy.reason();
+        return Stream.of(outage, state).filter(Objects::nonNull).collect(Collectors.joining("; "));
+    }
+
+    private Stream<Integer> streamInputShardIds(Job job) {
+        return store.getCommitted().getTopic(job.definition().inputTopicId()).info().shardIds().stream();
+    }
+
+    private @Nullable String describeOutage(Stream<Integer> shardIds) {
+        Metadata metadata = store.getCommitted();
+        return outages.describeOutage(shardIds.map(metadata::getShard).toList());
+    }
+
+    private static String describeRunningJob(@Nullable AttemptMetrics metrics) {
+        if (metrics == null) {
+            return CATCHING_UP;
+        }
+        List<String> silentIds = metrics.listSilentWorkers();
+        if (!silentIds.isEmpty()) {
+            return "worker " + silentIds.get(0)
+                    + (silentIds.size() > 1 ? ", like " + (silentIds.size() - 1) + " others," : "")
+                    + " sends no measurements";
+        }
+        WatermarkHold hold = findHold(metrics);
+        if (hold != null) {
+            return "the watermark waits for " + hold.describeWait();
+        }
+        String slowestId = metrics.findSlowestWorker();
+        return slowestId == null ? CATCHING_UP : CATCHING_UP + ", and worker " + slowestId + " is the slowest";
+    }
+}
