@@ -62,6 +62,46 @@ class RunCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        card-spend        | 5 | count_10s:2,count_60s:4,spent_10s:0.00,spent_60s:12.50,smallest_10s:1.00,smallest_60s:1.00,largest_10s:899.99,largest_60s:899.99,merchants_10s:2,merchants_60s:3}
+        repeated-declines | 1 | card_id:7,window_end:1735689613001,count_60s:3}
+        card-per-country  | 5 | card_id:7,merchant_country:US,window_end:1735689613001,count_60s:1}
+        payment-decisions | 5 | count_60s:4,declines_60s:3,event_id:p5,amount:899.99,merchant_country:US}
+        """)
+    void runsTheExampleOfEachRule(String name, int rowCount, String lastRowEnd) {
+        CommandResult result = runJob(Path.of("../examples/" + name + ".yaml"), Path.of("../examples/payments.jsonl"));
+
+        assertThat(result.stderr()).isEmpty();
+        assertThat(result.stdout().replace("\"", "").lines())
+                .hasSize(rowCount)
+                .last()
+                .asString()
+                .endsWith(lastRowEnd);
+    }
+
+    @Test
+    void csvColumnsWithDotsAreNestedFields() throws IOException {
+        CommandResult result = runJob(
+                Path.of("../examples/payment-decisions.yaml"),
+                "event_id,card_id,merchant.id,merchant.country,amount,status,event_time\np1,7,1,DE,12.5,declined,5\n");
+
+        assertThat(result.stdout().replace("\"", ""))
+                .endsWith("declines_60s:1,event_id:p1,amount:12.50,merchant_country:DE}\n");
+    }
+
+    @Test
+    void warnsAboutAValueThatASumCannotRepresent() throws IOException {
+        Path job = Files.writeString(
+                directory.resolve("job.yaml"),
+                JSON_JOB.replace("output:", "aggregates: [{name: spent, function: sum, field: amount}], output:"));
+
+        CommandResult result = runJob(job, "user,time,amount\nann,1,3\nann,2,0.5\n");
+
+        assertThat(result.stdout()).contains("\"count_2s\":2,\"spent_2s\":3}", "\"invalid_value\"");
+        assertThat(result.stderr()).contains("line 3: field amount: the number has more decimal places than scale=0");
+    }
+
     @Test
     void countsTheExample() {
         CommandResult result = runJob(EXAMPLE_JOB, EXAMPLE_CSV);

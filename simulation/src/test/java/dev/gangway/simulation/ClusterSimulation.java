@@ -164,7 +164,8 @@ final class ClusterSimulation {
         waitUntil("the first job is submitted", operator::isIdle, RECOVERY_TIMEOUT);
 
         EventSource events = new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies())
-                .enableEvenKeys();
+                .enableEvenKeys()
+                .setWritesPayments(scenario.hasRules());
         int fleetPhase = Math.floorMod(simulator.getSeed(), FLEET_SEED_PERIOD);
         for (int index = 0; fleetPhase >= FLEET_SEED_PERIOD - 2 && index < FLEET.size(); index++) {
             allProducers.add(new FleetProducer(cluster, history, events, Scenario.LIVE_TOPIC, index, FLEET.get(index)));

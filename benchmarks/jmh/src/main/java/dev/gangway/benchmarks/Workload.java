@@ -1,7 +1,10 @@
 package dev.gangway.benchmarks;
 
 import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,7 +53,18 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         /** The member also keeps as many key groups indexed and counted, as before a planned move. */
         PRELOAD,
         /** Other processes evict the L1 and L2 caches before each stage. */
-        COLD_CACHES
+        COLD_CACHES,
+        /** This option and the following ones add rules to both window stages. */
+        SUM,
+        MIN_MAX,
+        /** The merchants of each card, and the cards of each merchant. */
+        DISTINCT,
+        /** A {@code where} and a {@code having} that every event and row satisfies. */
+        FILTERS,
+        /** Each stage has both key fields. */
+        COMPOSITE,
+        /** The event id and the amount. */
+        INCLUDE
     }
 
     /** {@code options} has names of {@link Option}, joined with "+". */
@@ -122,7 +136,30 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
                 List.of("count_10s", "count_60s"),
                 everyWindow ? 10_000 : slideMs,
                 everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
-                keyField);
+                keyField,
+                createRules(keyField.equals("card_id") ? "merchant_id" : "card_id"));
+    }
+
+    private WindowRules createRules(String otherKeyField) {
+        List<WindowRules.Aggregate> aggregates = new ArrayList<>();
+        if (hasOption(Option.SUM)) {
+            aggregates.add(new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "amount_cents", null, null));
+        }
+        if (hasOption(Option.MIN_MAX)) {
+            aggregates.add(new WindowRules.Aggregate("min", WindowRules.Function.MIN, "amount_cents", null, null));
+            aggregates.add(new WindowRules.Aggregate("max", WindowRules.Function.MAX, "amount_cents", null, null));
+        }
+        if (hasOption(Option.DISTINCT)) {
+            aggregates.add(new WindowRules.Aggregate(
+                    "distinct", WindowRules.Function.COUNT_DISTINCT, otherKeyField, null, null));
+        }
+        boolean filters = hasOption(Option.FILTERS);
+        return new WindowRules(
+                hasOption(Option.COMPOSITE) ? List.of(otherKeyField) : List.of(),
+                filters ? ExpressionParser.parseCondition("amount_cents >= 0 AND merchant_id <> -1") : null,
+                aggregates,
+                filters ? ExpressionParser.parseCondition("count_60s > 0") : null,
+                hasOption(Option.INCLUDE) ? List.of("event_id", "amount_cents") : List.of());
     }
 
     private int getFactor(Option option) {

@@ -51,7 +51,7 @@ final class JobText {
                     spec.deduplicate().keyField(),
                     spec.deduplicate().outputTopic());
         }
-        spec.windows().forEach(window -> stages.addRow("window", window.keyField(), window.outputTopic()));
+        spec.windows().forEach(window -> stages.addRow("window", window.describeKey(), window.outputTopic()));
         return "Job %s is valid. It needs %d slots: %s%d stages with parallelism %d.\n\n%s"
                 .formatted(
                         spec.name(),

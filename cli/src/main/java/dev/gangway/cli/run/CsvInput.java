@@ -52,6 +52,11 @@ final class CsvInput {
 
     private final @Nullable String timeField;
     private final Set<String> requiredFields = new LinkedHashSet<>();
+    private final Set<String> requiredColumns = new LinkedHashSet<>();
+
+    /** Whether dots in a column's name separate nested fields. JSON jobs also read such a name at the top level. */
+    private final boolean nestsColumns;
+
     private final List<String> knownFields = new ArrayList<>();
 
     private record Header(int line, CSVFormat format, List<String> cells, List<String> fields) {}
@@ -61,13 +66,15 @@ final class CsvInput {
         if (deduplicate != null) {
             requiredFields.add(deduplicate.keyField());
         }
-        job.windows().forEach(window -> requiredFields.add(window.keyField()));
+        job.windows().forEach(window -> requiredFields.addAll(window.listKeyFields()));
         requiredFields.forEach(field -> spellingsByKeyField.put(field, new KeySpellings(field)));
         timeField = job.source().eventTimeField();
         if (timeField != null) {
             requiredFields.add(timeField);
         }
-        knownFields.addAll(requiredFields);
+        requiredColumns.addAll(job.listInputFields());
+        knownFields.addAll(requiredColumns);
+        nestsColumns = job.source().schema() != null;
         String schema = job.source().schema();
         if (schema != null) {
             for (Schema.Field field : AvroSchemas.parseSchema(schema).getFields()) {
@@ -164,7 +171,7 @@ final class CsvInput {
     }
 
     private List<String> findMissingFields(Header header) {
-        return requiredFields.stream()
+        return requiredColumns.stream()
                 .filter(field -> !header.fields.contains(field))
                 .toList();
     }
@@ -209,10 +216,15 @@ final class CsvInput {
             if (spellings != null) {
                 spellings.checkCell(cell, line);
             }
+            ObjectNode parent = row;
+            String[] names = nestsColumns ? field.split("\\.", -1) : new String[] {field};
+            for (int depth = 0; depth < names.length - 1; depth++) {
+                parent = parent.get(names[depth]) instanceof ObjectNode child ? child : parent.putObject(names[depth]);
+            }
             if (INTEGER.matcher(cell).matches() && CountRowEncoder.isSafeInteger(Long.parseLong(cell))) {
-                row.put(field, Long.parseLong(cell));
+                parent.put(names[names.length - 1], Long.parseLong(cell));
             } else {
-                row.put(field, cell);
+                parent.put(names[names.length - 1], cell);
             }
         }
         row.remove("");

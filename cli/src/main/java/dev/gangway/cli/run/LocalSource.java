@@ -56,7 +56,6 @@ final class LocalSource implements RowSink, EventSink {
     private long exceptionCount;
     private String firstException = "";
     private long firstSecondsLine;
-    private String firstMissingKey = "";
 
     LocalSource(JobSpec job, EventSink downstream) {
         this.job = job;
@@ -107,12 +106,7 @@ final class LocalSource implements RowSink, EventSink {
         if (firstSecondsLine == 0 && effectiveTime >= MIN_SECONDS && effectiveTime <= MAX_SECONDS) {
             firstSecondsLine = offset;
         }
-        for (int index = 0; index < job.windows().size() && firstMissingKey.isEmpty(); index++) {
-            if (event.getWindowKey(index).isMissing()) {
-                firstMissingKey =
-                        "line " + offset + ": field " + job.windows().get(index).keyField() + " has no valid key";
-            }
-        }
+
         downstream.onEvent(event, effectiveTime, late, partition, offset);
     }
 
@@ -158,10 +152,7 @@ final class LocalSource implements RowSink, EventSink {
             warnings.add(firstException + " (" + exceptionCount + " of " + (exceptionCount + eventCount)
                     + " rows were not counted; see the rows of " + job.exceptionsTopic() + ")");
         }
-        if (!firstMissingKey.isEmpty()) {
-            warnings.add(firstMissingKey + " (its window stage skips such rows; see the rows of "
-                    + job.exceptionsTopic() + ")");
-        }
+
         if (firstSecondsLine != 0) {
             warnings.add("line " + firstSecondsLine + ": " + job.source().eventTimeField()
                     + " lies in 1970 and looks like seconds; the unit must be epoch milliseconds");

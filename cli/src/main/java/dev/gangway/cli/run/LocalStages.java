@@ -49,8 +49,8 @@ final class LocalStages implements LocalExecutor.Storage {
         Schema schema = AvroSchemas.parseSchema(schemaText);
         List<Schema.Field> fields = new ArrayList<>();
         for (Schema.Field field : schema.getFields()) {
-            boolean isWindowKey =
-                    job.windows().stream().anyMatch(window -> window.keyField().equals(field.name()));
+            boolean isWindowKey = job.windows().stream()
+                    .anyMatch(window -> window.listKeyFields().contains(field.name()));
             fields.add(new Schema.Field(
                     field,
                     isWindowKey && !field.schema().isUnion()

@@ -9,6 +9,8 @@ import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,7 +57,8 @@ public final class RunCommand implements Callable<Integer> {
 
     private void runJob(JobSpec job) throws IOException {
         PrintWriter stdout = spec.commandLine().getOut();
-        LocalStages stages = new LocalStages(job, new RowPrinter(job, stdout));
+        RowPrinter printer = new RowPrinter(job, stdout);
+        LocalStages stages = new LocalStages(job, printer);
         LocalSource source = new LocalSource(job, stages.getEventSink());
         InputFile.readRows(inputFile, job, source);
         if (!source.hasEvents()) {
@@ -65,7 +68,9 @@ public final class RunCommand implements Callable<Integer> {
         source.requireEpochTimes();
         stages.writeRows();
         stdout.flush();
-        for (String warning : source.listWarnings()) {
+        List<String> warnings = new ArrayList<>(source.listWarnings());
+        warnings.addAll(printer.listWarnings());
+        for (String warning : warnings) {
             spec.commandLine().getErr().println("gangway: " + inputFile + ": " + warning);
         }
     }

@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -65,13 +64,12 @@ final class JobSchemas {
             // A schema that the topic took from an earlier job may be the mistaken one.
             throw refuseMismatch(input, "source.schema: the fields are " + describeFields(writer));
         }
-        for (String name : listUsedFields(spec)) {
-            Schema.Field field = writer.getField(name);
-            if (field == null) {
+        for (String name : spec.listInputFields()) {
+            Schema written = AvroSchemas.findFieldType(writer, name);
+            if (written == null) {
                 throw refuseMismatch(input, "source.schema: there is no field " + name);
             }
-            Schema written = AvroSchemas.removeNullBranch(field.schema());
-            Schema expected = AvroSchemas.removeNullBranch(reader.getField(name).schema());
+            Schema expected = requireNonNull(AvroSchemas.findFieldType(reader, name));
             boolean promoted = written.getType() == Schema.Type.INT
                     && expected.getType() == Schema.Type.LONG
                     && !name.equals(spec.source().eventTimeField());
@@ -80,15 +78,6 @@ final class JobSchemas {
             }
         }
         return writerText;
-    }
-
-    private static List<String> listUsedFields(JobSpec spec) {
-        JobSpec.Deduplicate deduplicate = spec.deduplicate();
-        return Stream.concat(
-                        Stream.of(spec.source().eventTimeField(), deduplicate == null ? null : deduplicate.keyField()),
-                        spec.windows().stream().map(JobSpec.Window::keyField))
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     private static String describeFields(Schema schema) {

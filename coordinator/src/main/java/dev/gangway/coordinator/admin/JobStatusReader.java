@@ -219,7 +219,7 @@ final class JobStatusReader {
             stages.add(new JobStatus.Stage(
                     window.stageId(),
                     "window",
-                    window.keyField(),
+                    window.describeKey(),
                     window.outputTopic(),
                     rowCounts.apply(window.stageId())));
         }

@@ -106,10 +106,11 @@ final class JobUpdates {
     }
 
     static void requireEqualWindow(String prefix, JobSpec.Window old, JobSpec.Window update) {
-        requireEqual(prefix + "key", old, update, JobSpec.Window::keyField);
+        requireEqual(prefix + "key", old, update, JobSpec.Window::listKeyFields);
         requireEqual(prefix + "sizes", old, update, window -> List.of(window.sizesMs(), window.countFields()));
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
+        requireEqual(prefix + "where, aggregates, having or include", old, update, JobSpec.Window::rules);
     }
 
     /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */

@@ -83,7 +83,7 @@ final class UpdateChanges {
 
     private static String describeWindow(JobSpec.Window window) {
         return "the window stage " + window.outputTopic() + " (" + String.join(", ", window.countFields()) + " by "
-                + window.keyField() + ")";
+                + window.describeKey() + ")";
     }
 
     private static String describeStart(JobDefinition old, JobDefinition.Stage stage) {

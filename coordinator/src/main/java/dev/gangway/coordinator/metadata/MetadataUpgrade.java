@@ -36,6 +36,7 @@ final class MetadataUpgrade {
             }
             JobUpgrade.convertJobs(record);
             record.findParents("protocolName").forEach(MetadataUpgrade::convertMembership);
+            record.findParents("countFields").forEach(window -> ((ObjectNode) window).putNull("rules"));
             record.findParents("retentionBytes")
                     .forEach(topic -> ((ObjectNode) topic).put("partitionRetentionBytes", TopicInfo.UNLIMITED));
             record.findParents("exceptionsTopic").forEach(spec -> ((ObjectNode) spec).putArray("outputRetentions"));

@@ -80,9 +80,9 @@ final class DeduplicateOperator implements StageOperator {
         int end = released.getEndOffset(recordIndex);
         long effectiveTime = released.getEffectiveTime(recordIndex);
         int idOffset = record + EventRecords.ID_OFFSET;
-        int latenessOffset = EventRecords.findLatenessOffset(array, record);
-        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, latenessOffset - idOffset);
-        if (Bytes.getVarint(array, latenessOffset) != 0) {
+        int statusOffset = EventRecords.findStatusOffset(array, record);
+        changelogWriter.appendEntry(effectiveTime, 0, array, idOffset, statusOffset - idOffset);
+        if (EventRecords.getLatenessMs(Bytes.getVarint(array, statusOffset)) != 0) {
             counts.countRecord(StepCounts.Kind.LATE, effectiveTime);
         }
         int valueOffset = edge.routeEvent(array, record, end);

@@ -8,9 +8,10 @@ import dev.gangway.operators.format.Key;
 /**
  * The shuffle record of an event on an {@link EventEdge}.
  *
- * <p>Layout: effective time (long), input offset (long), input partition (int), id (0 without deduplication), lateness (varint: effective time
- * minus event time), one key for each window stage, the partition's watermark (long) if one of those is missing, and
- * the value if the job writes unique rows.
+ * <p>Layout: effective time (long), input offset (long), input partition (int), id (0 without deduplication), status
+ * (varint: the effective time minus the event time, shifted left by one bit that says whether it has problems), the
+ * output of each {@link EventProjection}, the partition's watermark (long) and the {@link EventProblems} if there are
+ * any, and the value if the job writes unique rows.
  */
 public final class EventRecords {
     public static final int ID_OFFSET = 2 * Long.BYTES + Integer.BYTES;
@@ -20,26 +21,32 @@ public final class EventRecords {
 
     private EventRecords() {}
 
-    /** Replaces the content of {@code record} with all fields but the value. */
-    static void encodeHeader(
-            ByteWriter record, DecodedEvent event, int windowCount, long effectiveTime, int partition, long offset) {
+    /** Replaces the content of {@code record} with the fields up to the status, and returns the offset of that. */
+    static int encodeHeader(ByteWriter record, DecodedEvent event, long effectiveTime, int partition, long offset) {
         record.clear();
-        record.reserveBytes(
-                ID_OFFSET + Bytes.MAX_VARINT_BYTES + Long.BYTES + (1 + windowCount) * Key.MAX_WORDS * Long.BYTES);
+        record.reserveBytes(ID_OFFSET + Key.MAX_WORDS * Long.BYTES + Bytes.MAX_VARINT_BYTES);
         byte[] array = record.getArray();
         Bytes.putLong(array, 0, effectiveTime);
         Bytes.putLong(array, INPUT_OFFSET_OFFSET, offset);
         Bytes.putInt(array, PARTITION_OFFSET, partition);
-        int end = event.getId().copyTo(array, ID_OFFSET);
-        end = Bytes.putVarint(array, end, effectiveTime - event.getEventTimeMs());
-        for (int windowIndex = 0; windowIndex < windowCount; windowIndex++) {
-            end = event.getWindowKey(windowIndex).copyTo(array, end);
-        }
-        if (event.hasMissingKey()) {
-            Bytes.putLong(array, end, event.getWatermark());
-            end += Long.BYTES;
-        }
-        record.truncate(end);
+        int statusOffset = event.getId().copyTo(array, ID_OFFSET);
+        record.truncate(Bytes.putVarint(array, statusOffset, (effectiveTime - event.getEventTimeMs()) << 1));
+        return statusOffset;
+    }
+
+    /** Moves {@code problems} to the end of {@code record}. */
+    static void appendProblems(ByteWriter record, int statusOffset, long watermark, EventProblems problems) {
+        record.getArray()[statusOffset] |= 1;
+        record.writeLong(watermark);
+        problems.drainDetails(record);
+    }
+
+    public static long getLatenessMs(long status) {
+        return status >>> 1;
+    }
+
+    public static boolean hasProblems(long status) {
+        return (status & 1) != 0;
     }
 
     public static long getInputOffset(byte[] array, int record) {
@@ -50,7 +57,7 @@ public final class EventRecords {
         return Bytes.getInt(array, record + PARTITION_OFFSET);
     }
 
-    public static int findLatenessOffset(byte[] array, int record) {
+    public static int findStatusOffset(byte[] array, int record) {
         return record + ID_OFFSET + Key.getEncodedLength(array, record + ID_OFFSET);
     }
 
@@ -64,6 +71,6 @@ public final class EventRecords {
     }
 
     private static boolean isLate(byte[] array, int record) {
-        return array[findLatenessOffset(array, record)] != 0;
+        return getLatenessMs(Bytes.getVarint(array, findStatusOffset(array, record))) != 0;
     }
 }

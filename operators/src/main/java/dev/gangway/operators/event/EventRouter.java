@@ -7,22 +7,24 @@ import dev.gangway.operators.format.DecodedEvent;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.source.EventSink;
 import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the source's events for its outgoing edge, and routes its exceptions. */
 public final class EventRouter implements EventSink {
 
     private final boolean includesValue;
-    private final int windowCount;
+    private final EventProjection[] projections;
+    private final EventProblems problems = new EventProblems();
     private final EventEdge edge;
     private final ExceptionRouter exceptions;
     private final ByteWriter record = new ByteWriter(256);
 
-    public EventRouter(JobSpec job, EventEdge edge, RecordRouter router) {
+    public EventRouter(JobSpec job, List<EventProjection> projections, EventEdge edge, RecordRouter router) {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
 
         includesValue = deduplicate != null && deduplicate.outputTopic() != null;
-        windowCount = job.windows().size();
+        this.projections = projections.toArray(EventProjection[]::new);
         this.edge = edge;
         exceptions = new ExceptionRouter(job.maxParallelism(), router);
     }
@@ -35,7 +37,13 @@ public final class EventRouter implements EventSink {
     @Override
     public void onEvent(DecodedEvent event, long effectiveTime, boolean late, int partition, long offset) {
 
-        EventRecords.encodeHeader(record, event, windowCount, effectiveTime, partition, offset);
+        int statusOffset = EventRecords.encodeHeader(record, event, effectiveTime, partition, offset);
+        for (EventProjection projection : projections) {
+            projection.projectEvent(event, record, problems);
+        }
+        if (!problems.isEmpty()) {
+            EventRecords.appendProblems(record, statusOffset, event.getWatermark(), problems);
+        }
         if (includesValue) {
             record.writeBytes(event.getValueArray(), event.getValueOffset(), event.getValueLength());
         }

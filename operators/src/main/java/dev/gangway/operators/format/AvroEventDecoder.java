@@ -13,14 +13,17 @@ import org.jspecify.annotations.Nullable;
 /** Decodes raw Avro binary datums of a record schema that {@code JobSpecValidator} has accepted. */
 final class AvroEventDecoder implements EventDecoder {
     /**
-     * One field of the record, in schema order.
+     * One field of a record, in schema order.
      *
+     * @param name its path
      * @param usage null if the job does not read the field
      * @param plainLong whether the field is required and a long, without a union
      * @param plainUuid whether the field is required and a fixed of 16 bytes, without a union
      * @param onlyKey the key that receives the value, if that is the field's only use
      * @param defaultDatum what replaces the field if the value ends before it; null if it may not
      * @param logicalType decides which spellings are one key; empty if each is its own
+     * @param valueReader null unless the usage has a value
+     * @param children the fields of a record, if the job reads any of them
      */
     private record Step(
             String name,
@@ -32,7 +35,9 @@ final class AvroEventDecoder implements EventDecoder {
             boolean plainUuid,
             @Nullable Key onlyKey,
             byte @Nullable [] defaultDatum,
-            String logicalType) {}
+            String logicalType,
+            @Nullable AvroValueReader valueReader,
+            List<Step> children) {}
 
     private final DecodedEvent event;
     private final Step[] steps;
@@ -41,9 +46,12 @@ final class AvroEventDecoder implements EventDecoder {
     private final boolean legacyRules;
     private boolean idReadable;
 
+    /** The first field of the current value that is required and null. */
+    private @Nullable String nullField;
+
     /** {@code schemaText} is the job's schema or a former one, which may lack a window's key. */
     AvroEventDecoder(JobSpec job, String schemaText) {
-        event = new DecodedEvent(job.windows().size());
+        event = new DecodedEvent(job);
         legacyRules = job.source().decoding().legacyRules();
         timeParser = new TimeParser(legacyRules);
         List<EventField> usages = EventField.bindFields(job, event);
@@ -58,39 +66,53 @@ final class AvroEventDecoder implements EventDecoder {
                         .size()
                 : AvroSchemas.countRequiredFields(schema);
         steps = schema.getFields().stream()
-                .map(field -> compileStep(field, usages, field.pos() >= requiredFieldCount))
+                .map(field -> compileStep("", field, usages, field.pos() >= requiredFieldCount))
                 .toArray(Step[]::new);
         usages.stream()
-                .filter(usage -> schema.getField(usage.name()) == null)
+                .filter(usage -> AvroSchemas.findFieldType(schema, usage.name()) == null)
                 .forEach(usage -> usage.markKeysMissing(MissingKeyCause.ABSENT));
     }
 
-    private Step compileStep(Schema.Field field, List<EventField> usages, boolean optional) {
+    private Step compileStep(String prefix, Schema.Field field, List<EventField> usages, boolean optional) {
+        String path = prefix + field.name();
+        List<EventField> nestedUsages = usages.stream()
+                .filter(candidate -> candidate.name().startsWith(path + "."))
+                .toList();
         Schema valueSchema = AvroSchemas.removeNullBranch(field.schema());
         EventField usage = usages.stream()
-                .filter(candidate -> candidate.name().equals(field.name()))
+                .filter(candidate -> candidate.name().equals(path))
                 .findFirst()
                 .orElse(null);
+        boolean readsValue = usage != null && usage.value() != null;
+        boolean plain = !optional && !readsValue;
+        boolean required =
+                (usage != null && usage.isRequired()) || nestedUsages.stream().anyMatch(EventField::isRequired);
         return new Step(
-                field.name(),
+                path,
                 AvroType.compileSchema(field.schema()),
                 usage,
                 AvroSchemas.findTimeUnitsPerMs(valueSchema).orElse(1),
                 AvroType.createSymbolKeys(valueSchema),
-                !optional && field.schema().getType() == Schema.Type.LONG,
-                !optional
+                plain && field.schema().getType() == Schema.Type.LONG,
+                plain
                         && field.schema().getType() == Schema.Type.FIXED
                         && field.schema().getFixedSize() == KeyText.UUID_BYTES,
                 usage != null && usage.keys().length == 1 && !usage.eventTime() ? usage.keys()[0] : null,
-                optional && (usage == null || !usage.isRequired()) ? AvroSchemas.encodeDefault(field) : null,
-                legacyRules ? "" : Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""));
+                optional && !required ? AvroSchemas.encodeDefault(field) : null,
+                legacyRules ? "" : Objects.requireNonNullElse(valueSchema.getProp("logicalType"), ""),
+                readsValue ? new AvroValueReader(valueSchema) : null,
+                nestedUsages.isEmpty()
+                        ? List.of()
+                        : valueSchema.getFields().stream()
+                                .map(child -> compileStep(path + ".", child, nestedUsages, false))
+                                .toList());
     }
 
     @Override
     public DecodedEvent decodeValue(byte[] value, int offset, int length) {
         input.wrapArray(value, offset, length);
         idReadable = false;
-        String nullField = null;
+        nullField = null;
         for (Step step : steps) {
             try {
                 EventField usage = step.usage;
@@ -109,15 +131,8 @@ final class AvroEventDecoder implements EventDecoder {
                     int start = input.skipBytes(KeyText.UUID_BYTES);
                     onlyKey.setUuid(Bytes.getLong(value, start), Bytes.getLong(value, start + Long.BYTES));
                     idReadable |= usage.id();
-                } else if (usage == null) {
-                    step.type.skipDatum(selectInput(step), 0);
-                } else if (readField(step, usage)) {
-                    idReadable |= usage.id();
-                } else if (!usage.isRequired()) {
-                    usage.markKeysMissing(MissingKeyCause.NULL);
-                } else if (nullField == null) {
-                    // Decoding continues, since the id may be a later field.
-                    nullField = step.name;
+                } else {
+                    readStep(step, 0);
                 }
             } catch (MalformedDataException e) {
                 throw EventField.describeFailure(step.name, e);
@@ -142,9 +157,42 @@ final class AvroEventDecoder implements EventDecoder {
                 : input;
     }
 
+    private void readStep(Step step, int depth) {
+        EventField usage = step.usage;
+        if (usage != null) {
+            if (readField(step, usage)) {
+                idReadable |= usage.id();
+            } else {
+                markNull(step);
+            }
+        } else if (step.children.isEmpty()) {
+            step.type.skipDatum(selectInput(step), depth);
+        } else if (step.type.readBranch(selectInput(step)).getType() == Schema.Type.NULL) {
+            markNull(step);
+        } else {
+            for (int index = 0; index < step.children.size(); index++) {
+                readStep(step.children.get(index), depth + 1);
+            }
+        }
+    }
+
+    /** The fields of a null record are null. */
+    private void markNull(Step step) {
+        EventField usage = step.usage;
+        if (usage == null) {
+            step.children.forEach(this::markNull);
+        } else if (!usage.isRequired()) {
+            usage.markKeysMissing(MissingKeyCause.NULL);
+        } else if (nullField == null) {
+            // Decoding continues, since the id may be a later field.
+            nullField = step.name;
+        }
+    }
+
     /** Returns false for null. */
     private boolean readField(Step step, EventField usage) {
         AvroType branch = step.type.readBranch(selectInput(step));
+        int start = input.getPosition();
         switch (branch.getType()) {
             case NULL -> {
                 return false;
@@ -156,7 +204,11 @@ final class AvroEventDecoder implements EventDecoder {
                     key.setEncoded(symbol.getBytes(), 0);
                 }
             }
+            case BOOLEAN, FLOAT, DOUBLE -> branch.skipDatum(input, 0);
             default -> readContent(step, branch, usage);
+        }
+        if (step.valueReader != null && usage.value() != null) {
+            step.valueReader.readValue(input.getArray(), start, input.getPosition(), usage.value());
         }
         return true;
     }

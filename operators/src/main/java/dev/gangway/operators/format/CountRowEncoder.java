@@ -1,7 +1,7 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.JobSpec;
-import java.util.Objects;
+import dev.gangway.protocol.job.RowLayout;
 
 /** Encodes count rows in the job's format: the window key, {@code window_end}, then one count for each size. */
 public interface CountRowEncoder {
@@ -9,9 +9,7 @@ public interface CountRowEncoder {
         return switch (job.source().format()) {
             case AVRO ->
                 new AvroCountRowEncoder(
-                        Objects.requireNonNull(job.source().schema()),
-                        window,
-                        job.source().decoding().registry());
+                        RowLayout.createLayout(job, window), AvroCountRowEncoder.createPrefix(job, window));
             case JSON -> new JsonCountRowEncoder(window, job.source().decoding().legacyRules());
         };
     }

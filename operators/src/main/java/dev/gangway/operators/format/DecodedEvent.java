@@ -1,20 +1,24 @@
 package dev.gangway.operators.format;
 
-import java.util.Arrays;
+import dev.gangway.protocol.job.JobSpec;
 
 /** The fields of one input record that a job uses. Mutable and reused: a receiver copies what it keeps. */
 public final class DecodedEvent {
     private final Key id = new Key();
     private final Key[] windowKeys;
+    private final Key[] ruleKeys;
+    private final FieldValue[] values;
     private long eventTimeMs;
     private long watermark;
     private byte[] valueArray = new byte[0];
     private int valueOffset;
     private int valueLength;
 
-    public DecodedEvent(int windowCount) {
-        windowKeys = new Key[windowCount];
-        Arrays.setAll(windowKeys, index -> new Key());
+    public DecodedEvent(JobSpec job) {
+        RuleFields ruleFields = RuleFields.collectFields(job);
+        windowKeys = job.windows().stream().map(window -> new Key()).toArray(Key[]::new);
+        ruleKeys = ruleFields.keyPaths().stream().map(path -> new Key()).toArray(Key[]::new);
+        values = ruleFields.valuePaths().stream().map(path -> new FieldValue()).toArray(FieldValue[]::new);
     }
 
     /** The deduplication key; undefined in a job without deduplication. */
@@ -22,11 +26,22 @@ public final class DecodedEvent {
         return id;
     }
 
-    /** {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. The key may be {@link Key#isMissing() missing}. */
+    /** The key of a stage without rules. {@code windowIndex} is the index in {@code JobSpec.windows()}, not a stage id. The key may be {@link Key#isMissing() missing}. */
     public Key getWindowKey(int windowIndex) {
         return windowKeys[windowIndex];
     }
 
+    /** {@code index} is that in {@link RuleFields#keyPaths}. The key may be missing. */
+    public Key getRuleKey(int index) {
+        return ruleKeys[index];
+    }
+
+    /** In the order of {@link RuleFields#valuePaths}. */
+    public FieldValue[] getValues() {
+        return values;
+    }
+
+    /** Whether a stage without rules lacks its key. */
     public boolean hasMissingKey() {
         for (Key key : windowKeys) {
             if (key.isMissing()) {

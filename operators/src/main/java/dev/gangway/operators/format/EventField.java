@@ -8,36 +8,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * An input field that a job reads. One field may be the key of several stages, and the event time as well.
  *
+ * @param name a path, in which dots separate the names of nested fields
  * @param keys the keys of the decoded event that receive the field's value
+ * @param value receives the value for conditions, aggregates and rows; null if none reads it
  * @param id whether it is the deduplication key
  */
-record EventField(String name, Key[] keys, boolean id, boolean eventTime) {
+record EventField(String name, Key[] keys, @Nullable FieldValue value, boolean id, boolean eventTime) {
     /** The distinct fields of {@code job}, bound to {@code event}. The deduplication key comes first. */
     static List<EventField> bindFields(JobSpec job, DecodedEvent event) {
         JobSpec.Deduplicate deduplicate = job.deduplicate();
         @Nullable String idField = deduplicate == null ? null : deduplicate.keyField();
         String timeField = job.source().eventTimeField();
-        List<String> names = new ArrayList<>();
-        if (idField != null) {
-            names.add(idField);
-        }
-        job.windows().forEach(window -> names.add(window.keyField()));
-        if (timeField != null) {
-            names.add(timeField);
-        }
+        RuleFields ruleFields = RuleFields.collectFields(job);
 
         List<EventField> fields = new ArrayList<>();
-        for (String name : names.stream().distinct().toList()) {
+        for (String name : job.listInputFields()) {
             List<Key> keys = new ArrayList<>();
             if (name.equals(idField)) {
                 keys.add(event.getId());
             }
             for (int index = 0; index < job.windows().size(); index++) {
-                if (job.windows().get(index).keyField().equals(name)) {
+                JobSpec.Window window = job.windows().get(index);
+                if (!window.hasRules() && window.keyField().equals(name)) {
                     keys.add(event.getWindowKey(index));
                 }
             }
-            fields.add(new EventField(name, keys.toArray(Key[]::new), name.equals(idField), name.equals(timeField)));
+            if (ruleFields.keyPaths().contains(name)) {
+                keys.add(event.getRuleKey(ruleFields.keyPaths().indexOf(name)));
+            }
+            int valueIndex = ruleFields.valuePaths().indexOf(name);
+            fields.add(new EventField(
+                    name,
+                    keys.toArray(Key[]::new),
+                    valueIndex < 0 ? null : event.getValues()[valueIndex],
+                    name.equals(idField),
+                    name.equals(timeField)));
         }
         return fields;
     }
@@ -53,6 +58,9 @@ record EventField(String name, Key[] keys, boolean id, boolean eventTime) {
         }
         for (Key key : keys) {
             key.setMissing(cause);
+        }
+        if (value != null && cause.isNull()) {
+            value.setType(FieldValue.Type.NULL);
         }
     }
 

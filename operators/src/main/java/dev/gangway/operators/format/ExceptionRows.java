@@ -25,7 +25,8 @@ public final class ExceptionRows {
         FUTURE,
         EXPIRED,
         LATE,
-        MISSING_KEY
+        MISSING_KEY,
+        INVALID_VALUE
     }
 
     private final ByteWriter row = new ByteWriter(256);

@@ -1,12 +1,13 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
 
 /** An integer key is a JSON number, whether the input had {@code 42} or {@code "42"}. Any other key is a string, and so is an integer that a double would round. */
 final class JsonCountRowEncoder implements CountRowEncoder {
     private final boolean legacyRules;
     private final byte[] keyPrefix;
-    private final byte[] windowEndPrefix = JsonText.encodeFieldPrefix(',', "window_end");
+    private final byte[] windowEndPrefix = JsonText.encodeFieldPrefix(',', RowLayout.WINDOW_END);
     private final byte[][] countPrefixes;
 
     JsonCountRowEncoder(JobSpec.Window window, boolean legacyRules) {
@@ -25,11 +26,7 @@ final class JsonCountRowEncoder implements CountRowEncoder {
     @Override
     public void writeRow(Key key, long windowEnd, long[] counts, int countsOffset, ByteWriter row) {
         row.writeBytes(keyPrefix);
-        if (key.isInteger() && (legacyRules || CountRowEncoder.isSafeInteger(key.getLong()))) {
-            key.writeText(row);
-        } else {
-            JsonText.writeString(key, row);
-        }
+        JsonText.writeKey(key, legacyRules, row);
         row.writeBytes(windowEndPrefix);
         row.writeDecimal(windowEnd);
         for (int index = 0; index < countPrefixes.length; index++) {

@@ -10,33 +10,58 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one JSON object. Unknown members are validated and ignored; of two with one name, the last counts. */
+/** Decodes one JSON object. Unknown members are validated and ignored; of two with one name, the last counts.
+ * A field with dots is the top-level member of that name or, if there is none, a member of nested objects. */
 final class JsonEventDecoder implements EventDecoder {
     private static final JsonFactory JSON = new JsonFactory();
     private static final Token[] TOKENS = Token.values();
     private static final int MISSING = -1;
 
-    /** A field of the job, and where its value lies in the current record. */
+    /** A member that the job reads, or an object that contains one, and where its value lies in the current record. */
     private static final class Member {
-        final EventField field;
         final byte[] name;
+        Member[] children = new Member[0];
 
         /** The ordinal of its {@link Token}, or {@link #MISSING}. Storing a reference would need a write barrier. */
         int tokenOrdinal;
 
+        /** The content of a string or a number; otherwise the whole value. */
         int start;
+
         int end;
 
-        Member(EventField field) {
-            this.field = field;
-            name = field.name().getBytes(UTF_8);
+        Member(String name) {
+            this.name = name.getBytes(UTF_8);
+        }
+
+        Member getOrAddChild(String childName) {
+            byte[] bytes = childName.getBytes(UTF_8);
+            if (findMember(children, bytes, 0, bytes.length) == null) {
+                children = Arrays.copyOf(children, children.length + 1);
+                children[children.length - 1] = new Member(childName);
+            }
+            return Objects.requireNonNull(findMember(children, bytes, 0, bytes.length));
+        }
+
+        void markChildrenMissing() {
+            for (Member child : children) {
+                child.tokenOrdinal = MISSING;
+                if (child.children.length > 0) {
+                    child.markChildrenMissing();
+                }
+            }
         }
     }
 
+    /** {@code nested} is {@code member} itself if the field is not nested. */
+    private record Binding(EventField field, Member member, Member nested) {}
+
     private final DecodedEvent event;
-    private final Member[] members;
+    private final Member root = new Member("");
+    private final Binding[] bindings;
     private final JsonScanner scanner = new JsonScanner();
     private final TimeParser timeParser;
     private final boolean legacyRules;
@@ -45,8 +70,28 @@ final class JsonEventDecoder implements EventDecoder {
     JsonEventDecoder(JobSpec job) {
         legacyRules = job.source().decoding().legacyRules();
         timeParser = new TimeParser(legacyRules);
-        event = new DecodedEvent(job.windows().size());
-        members = EventField.bindFields(job, event).stream().map(Member::new).toArray(Member[]::new);
+        event = new DecodedEvent(job);
+        bindings = EventField.bindFields(job, event).stream()
+                .map(field -> bindField(job, field))
+                .toArray(Binding[]::new);
+    }
+
+    private Binding bindField(JobSpec job, EventField field) {
+        Member member = root.getOrAddChild(field.name());
+        // Earlier releases had no nested fields, and a replay must classify and count as they did.
+        boolean isLegacyField = legacyRules
+                && (field.isRequired()
+                        || job.windows().stream()
+                                .anyMatch(window ->
+                                        !window.hasRules() && window.keyField().equals(field.name())));
+        if (isLegacyField) {
+            return new Binding(field, member, member);
+        }
+        Member nested = root;
+        for (String name : field.name().split("\\.", -1)) {
+            nested = nested.getOrAddChild(name);
+        }
+        return new Binding(field, member, nested);
     }
 
     @Override
@@ -55,16 +100,14 @@ final class JsonEventDecoder implements EventDecoder {
         if (text != value) {
             text = value;
         }
-        for (Member member : members) {
-            member.tokenOrdinal = MISSING;
-        }
+        root.markChildrenMissing();
         scanner.wrapText(value, offset, length);
         scanObject();
-        for (Member member : members) {
+        for (Binding binding : bindings) {
             try {
-                convertMember(member);
+                convertField(binding);
             } catch (MalformedDataException e) {
-                throw EventField.describeFailure(member.field.name(), e);
+                throw EventField.describeFailure(binding.field.name(), e);
             }
         }
         return event;
@@ -75,45 +118,58 @@ final class JsonEventDecoder implements EventDecoder {
                 && (legacyRules || !scanner.consumeByteOrderMark() || !scanner.consumeIfPresent('{'))) {
             throw new MalformedDataException("value is not a JSON object");
         }
-        if (!scanner.consumeIfPresent('}')) {
-            do {
-                Member member = findMember(scanner.scanName());
-                if (member == null) {
-                    scanner.scanValue(1);
-                } else {
-                    scanMember(member);
-                }
-            } while (scanner.consumeSeparator('}'));
-        }
+        scanMembers(root, 1);
         if (!scanner.isAtEnd()) {
             throw new MalformedDataException("trailing bytes after the JSON object");
         }
     }
 
+    /** Scans an object after its opening brace. */
+    private void scanMembers(Member parent, int depth) {
+        if (scanner.consumeIfPresent('}')) {
+            return;
+        }
+        do {
+            Member member = findMember(parent.children, scanner.scanName());
+            if (member == null) {
+                scanner.scanValue(depth);
+            } else {
+                scanMember(member, depth);
+            }
+        } while (scanner.consumeSeparator('}'));
+    }
+
     @SuppressWarnings("EnumOrdinal")
-    private void scanMember(Member member) {
+    private void scanMember(Member member, int depth) {
         try {
-            Token token = scanner.scanValue(1);
+            int valueStart = scanner.findNextOffset();
+            member.markChildrenMissing();
+            Token token = Token.OTHER;
+            if (member.children.length > 0 && scanner.consumeIfPresent('{')) {
+                scanMembers(member, depth + 1);
+            } else {
+                token = scanner.scanValue(depth);
+            }
+            member.start = token == Token.OTHER ? valueStart : scanner.getTokenStart();
+            member.end = token == Token.OTHER ? scanner.getOffset() : scanner.getTokenEnd();
             // A number at the very end of a truncated value may have lost digits.
             member.tokenOrdinal = token == Token.INTEGER && scanner.isAtEnd() ? MISSING : token.ordinal();
-            member.start = scanner.getTokenStart();
-            member.end = scanner.getTokenEnd();
         } catch (MalformedDataException e) {
-            throw EventField.describeFailure(member.field.name(), e);
+            throw EventField.describeFailure(new String(member.name, UTF_8), e);
         }
     }
 
-    private @Nullable Member findMember(Token nameToken) {
+    private @Nullable Member findMember(Member[] members, Token nameToken) {
         int start = scanner.getTokenStart();
         int end = scanner.getTokenEnd();
         if (nameToken == Token.STRING) {
-            return findMember(text, start, end);
+            return findMember(members, text, start, end);
         }
         byte[] name = unescapeString(start, end);
-        return name == null ? null : findMember(name, 0, name.length);
+        return name == null ? null : findMember(members, name, 0, name.length);
     }
 
-    private @Nullable Member findMember(byte[] name, int start, int end) {
+    private static @Nullable Member findMember(Member[] members, byte[] name, int start, int end) {
         for (Member member : members) {
             if (member.name.length == end - start && Arrays.equals(name, start, end, member.name, 0, end - start)) {
                 return member;
@@ -122,9 +178,13 @@ final class JsonEventDecoder implements EventDecoder {
         return null;
     }
 
-    private void convertMember(Member member) {
-        EventField field = member.field;
+    private void convertField(Binding binding) {
+        EventField field = binding.field;
+        Member member = binding.member.tokenOrdinal == MISSING ? binding.nested : binding.member;
         Token token = member.tokenOrdinal == MISSING ? null : TOKENS[member.tokenOrdinal];
+        if (field.value() != null && token != null) {
+            assignValue(field.value(), token, member.start, member.end);
+        }
         if (token == null || token == Token.NULL) {
             rejectValue(field, token == null ? MissingKeyCause.ABSENT : MissingKeyCause.NULL);
         } else if (token == Token.OTHER) {
@@ -142,6 +202,30 @@ final class JsonEventDecoder implements EventDecoder {
                 assignField(field, token, content, 0, content.length);
             }
         }
+    }
+
+    private void assignValue(FieldValue value, Token token, int start, int end) {
+        int contentLength = end - start;
+        switch (token) {
+            case NULL -> value.setType(FieldValue.Type.NULL);
+            case INTEGER, DECIMAL -> value.setNumberText(text, start, end);
+            case STRING -> value.setString(text, start, end);
+            case ESCAPED_STRING, OTHER -> {
+                boolean isBoolean = token == Token.OTHER && (text[start] == 't' || text[start] == 'f');
+                byte[] content = token == Token.OTHER ? null : unescapeString(start, end);
+                if (isBoolean) {
+                    value.setString(text, start, end);
+                } else if (content != null) {
+                    value.setString(content, 0, content.length);
+                    contentLength = content.length;
+                } else {
+                    value.setType(FieldValue.Type.OTHER);
+                }
+            }
+        }
+        int quoteCount = token == Token.STRING || token == Token.ESCAPED_STRING ? 1 : 0;
+        boolean fitsRow = value.getType() != FieldValue.Type.OTHER && contentLength <= Key.MAX_CONTENT_BYTES;
+        value.setEncoding(text, start - quoteCount, fitsRow ? end - start + 2 * quoteCount : -1);
     }
 
     private static void rejectValue(EventField field, MissingKeyCause cause) {
@@ -181,11 +265,11 @@ final class JsonEventDecoder implements EventDecoder {
 
     @Override
     public @Nullable Key getReadableId() {
-        if (!members[0].field.id()) {
+        if (!bindings[0].field.id()) {
             return null;
         }
         try {
-            convertMember(members[0]);
+            convertField(bindings[0]);
             return event.getId();
         } catch (MalformedDataException e) {
             return null;

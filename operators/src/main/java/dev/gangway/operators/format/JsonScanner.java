@@ -55,6 +55,17 @@ final class JsonScanner {
         return tokenEnd;
     }
 
+    /** The offset of the next byte that is not whitespace. */
+    int findNextOffset() {
+        peekToken();
+        return position;
+    }
+
+    /** The offset after the last value. */
+    int getOffset() {
+        return position;
+    }
+
     boolean isAtEnd() {
         return peekToken() == END;
     }

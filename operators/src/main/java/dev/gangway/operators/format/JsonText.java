@@ -22,6 +22,15 @@ final class JsonText {
         return JsonStringEncoder.getInstance().quoteAsUTF8(text);
     }
 
+    /** An integer key is a number, unless a reader of doubles would round it. Any other key is a string. */
+    static void writeKey(Key key, boolean legacyRules, ByteWriter row) {
+        if (key.isInteger() && (legacyRules || CountRowEncoder.isSafeInteger(key.getLong()))) {
+            key.writeText(row);
+        } else {
+            writeString(key, row);
+        }
+    }
+
     /** Writes the text form of {@code key} as a JSON string. */
     static void writeString(Key key, ByteWriter row) {
         row.writeByte('"');

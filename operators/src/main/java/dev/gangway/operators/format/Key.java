@@ -17,7 +17,8 @@ import java.util.Arrays;
  * 10       1 to 256 other bytes: length - 1, then the bytes
  * 11       no bytes
  * 12       a string of 224 to 256 bytes: length - 1, then UTF-8
- * 16..31   no key: the {@link MissingKeyCause}; never stored
+ * 13       no key, but a tuple that starts with one: the total length (2 bytes), then the content
+ * 16..31   no key: the {@link MissingKeyCause}
  * 32..255  a string of tag - 32 bytes: UTF-8
  * </pre>
  */
@@ -25,6 +26,9 @@ public final class Key {
     public static final int MAX_CONTENT_BYTES = JobSpec.MAX_KEY_BYTES;
     public static final int MAX_ENCODED_BYTES = MAX_CONTENT_BYTES + 2;
     public static final int MAX_WORDS = (MAX_ENCODED_BYTES + Long.BYTES - 1) / Long.BYTES;
+
+    public static final int TUPLE_TAG = 13;
+    public static final int TUPLE_HEADER_BYTES = 3;
 
     private static final int UUID_TAG = 9;
     private static final int BYTES_TAG = 10;
@@ -109,9 +113,9 @@ public final class Key {
         return isMissing(bytes, 0);
     }
 
-    /** Requires {@link #isMissing(byte[], int)}. */
-    public static MissingKeyCause getMissingCause(byte[] source, int offset) {
-        return MISSING_KEY_CAUSES[source[offset] - MISSING_TAG];
+    /** Requires {@link #isMissing()}. */
+    public MissingKeyCause getMissingCause() {
+        return MISSING_KEY_CAUSES[bytes[0] - MISSING_TAG];
     }
 
     /** Whether this is a string or a byte sequence of length 0. */
@@ -144,6 +148,19 @@ public final class Key {
             index += Long.BYTES;
         } while (index < length);
         return offset + length;
+    }
+
+    /** Appends the encoding. */
+    public void writeEncoding(ByteWriter output) {
+        int start = output.reserveBytes(MAX_WORDS * Long.BYTES);
+        output.truncate(copyTo(output.getArray(), start));
+    }
+
+    /** {@code tupleLength} includes the header. */
+    public static void putTupleHeader(byte[] target, int offset, int tupleLength) {
+        target[offset] = TUPLE_TAG;
+        target[offset + 1] = (byte) tupleLength;
+        target[offset + 2] = (byte) (tupleLength >>> Byte.SIZE);
     }
 
     /** Copies an encoding to little-endian words, padded with zeros, and returns the index after the last word. */
@@ -185,6 +202,7 @@ public final class Key {
         return switch (tag) {
             case UUID_TAG -> 1 + KeyText.UUID_BYTES;
             case EMPTY_BYTES_TAG -> 1;
+            case TUPLE_TAG -> (source[offset + 1] & 0xFF) | (source[offset + 2] & 0xFF) << Byte.SIZE;
             case BYTES_TAG, LONG_STRING_TAG -> 3 + (source[offset + 1] & 0xFF);
             default -> 1 + Math.max(0, tag - SHORT_STRING_TAG);
         };

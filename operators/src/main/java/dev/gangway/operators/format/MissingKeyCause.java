@@ -1,6 +1,6 @@
 package dev.gangway.operators.format;
 
-/** Why a field gives no key. {@link Key#setMissing} stores the ordinal, but only in shuffle records. */
+/** Why a field gives no key. {@link Key#setMissing} stores the ordinal. Only that of {@link #ABSENT} reaches a changelog. */
 public enum MissingKeyCause {
     ABSENT("missing"),
     NULL("value is null"),
@@ -12,6 +12,11 @@ public enum MissingKeyCause {
 
     MissingKeyCause(String detail) {
         this.detail = detail;
+    }
+
+    /** Whether the field has no value at all. */
+    public boolean isNull() {
+        return this == ABSENT || this == NULL;
     }
 
     public String getDetail() {

@@ -27,6 +27,13 @@ public final class RecordBatchWriter {
     /** The largest length whose zigzag varint is one byte. */
     private static final int MAX_SHORT_LENGTH = 63;
 
+    /** A row that encodes itself directly into the batch. */
+    public interface RowContent {
+        void writeKey(ByteWriter output);
+
+        void writeValue(ByteWriter output);
+    }
+
     private final ByteWriter batch = new ByteWriter(1024);
     private final LengthPrefix recordLength = new LengthPrefix();
     private final LengthPrefix keyLength = new LengthPrefix();
@@ -143,6 +150,16 @@ public final class RecordBatchWriter {
         endRecord();
     }
 
+    public void appendRow(RowContent row) {
+        beginRecordKey(MAX_COUNT_ROW_BYTES);
+        row.writeKey(batch);
+        keyLength.endContent(batch);
+        valueLength.beginContent(batch);
+        row.writeValue(batch);
+        valueLength.endContent(batch);
+        endRecord();
+    }
+
     public void appendRow(@Nullable Key key, ByteWriter value) {
         appendRow(key, value.getArray(), 0, value.getLength());
     }
@@ -192,12 +209,16 @@ public final class RecordBatchWriter {
     }
 
     private void beginRecord(Key key, int maxValueBytes) {
+        beginRecordKey(maxValueBytes);
+        key.writeText(batch);
+        keyLength.endContent(batch);
+    }
+
+    private void beginRecordKey(int maxValueBytes) {
         batch.truncate(reserveRecord(maxValueBytes));
         recordLength.beginContent(batch);
         batch.truncate(putRecordHeader(batch.getArray(), batch.getLength(), 2 * recordCount++));
         keyLength.beginContent(batch);
-        key.writeText(batch);
-        keyLength.endContent(batch);
     }
 
     private void endRecord() {

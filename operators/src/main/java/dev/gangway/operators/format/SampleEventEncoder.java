@@ -26,11 +26,12 @@ public final class SampleEventEncoder {
     private final ByteWriter value = new ByteWriter(256);
     private int datumCount;
 
-    /** {@code usage} is null if the job does not read the field. */
-    private record AvroField(Schema schema, @Nullable EventField usage, long timeUnitsPerMs) {}
+    /** {@code usage} is null if the job does not read the field, and {@code children} is empty if it reads none of those. */
+    private record AvroField(
+            Schema schema, @Nullable EventField usage, long timeUnitsPerMs, List<AvroField> children) {}
 
     public SampleEventEncoder(JobSpec job) {
-        fields = EventField.bindFields(job, new DecodedEvent(job.windows().size()));
+        fields = EventField.bindFields(job, new DecodedEvent(job));
         jsonPrefixes = fields.stream()
                 .map(field -> '"' + new String(JsonStringEncoder.getInstance().quoteAsString(field.name())) + "\":")
                 .map(prefix -> prefix.getBytes(UTF_8))
@@ -38,7 +39,7 @@ public final class SampleEventEncoder {
         avroFields = job.source().format() == JobSpec.Format.JSON
                 ? List.of()
                 : AvroSchemas.parseSchema(Objects.requireNonNull(job.source().schema())).getFields().stream()
-                        .map(this::bindAvroField)
+                        .map(field -> bindAvroField("", field))
                         .toList();
     }
 
@@ -54,20 +55,28 @@ public final class SampleEventEncoder {
         if (avroFields.isEmpty()) {
             writeJsonObject(id * ID_MULTIPLIER, key, eventTimeMs);
         } else {
-            writeAvroRecord(id * ID_MULTIPLIER, key, eventTimeMs);
+            datumCount = 0;
+            writeAvroRecord(avroFields, id * ID_MULTIPLIER, key, eventTimeMs);
         }
         return value;
     }
 
-    private AvroField bindAvroField(Schema.Field field) {
+    private AvroField bindAvroField(String prefix, Schema.Field field) {
+        String path = prefix + field.name();
+        boolean hasNestedUsage = fields.stream().anyMatch(usage -> usage.name().startsWith(path + "."));
         return new AvroField(
                 field.schema(),
                 fields.stream()
-                        .filter(usage -> usage.name().equals(field.name()))
+                        .filter(usage -> usage.name().equals(path))
                         .findFirst()
                         .orElse(null),
                 AvroSchemas.findTimeUnitsPerMs(AvroSchemas.removeNullBranch(field.schema()))
-                        .orElse(1));
+                        .orElse(1),
+                hasNestedUsage
+                        ? AvroSchemas.removeNullBranch(field.schema()).getFields().stream()
+                                .map(child -> bindAvroField(path + ".", child))
+                                .toList()
+                        : List.of());
     }
 
     /** JSON declares no types, so these are the usual ones: a UUID as the id, and integers otherwise. */
@@ -85,12 +94,14 @@ public final class SampleEventEncoder {
         value.writeByte('}');
     }
 
-    private void writeAvroRecord(long id, long key, long eventTimeMs) {
-        datumCount = 0;
-        for (AvroField field : avroFields) {
+    private void writeAvroRecord(List<AvroField> recordFields, long id, long key, long eventTimeMs) {
+        for (AvroField field : recordFields) {
             EventField usage = field.usage();
-            Schema schema = writeBranchIndex(field.schema(), usage == null);
-            if (usage == null || !usage.eventTime()) {
+            Schema schema = writeBranchIndex(
+                    field.schema(), usage == null && field.children().isEmpty());
+            if (!field.children().isEmpty()) {
+                writeAvroRecord(field.children(), id, key, eventTimeMs);
+            } else if (usage == null || !usage.eventTime()) {
                 writeDatum(schema, usage != null && usage.id() ? id : key);
             } else if (schema.getType() == Schema.Type.STRING) {
                 writeString(Instant.ofEpochMilli(eventTimeMs).toString());

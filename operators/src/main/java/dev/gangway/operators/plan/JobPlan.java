@@ -74,6 +74,6 @@ public final class JobPlan {
         EventEdge edge = job.deduplicate() == null
                 ? new WindowEdges(job, new OperatorContext(router, new StepCounts(), true))
                 : new DeduplicateEdge(job.maxParallelism(), router);
-        return new EventRouter(job, edge, router);
+        return new EventRouter(job, WindowEdges.createProjections(job), edge, router);
     }
 }

@@ -92,7 +92,7 @@ public abstract class EntryLog {
     }
 
     /**
-     * Returns the last page, with space for {@code maxBytes}. The caller encodes an entry and calls
+     * Returns the last page, with space for {@code maxBytes}, which must fit the largest page. The caller encodes an entry and calls
      * {@link #commitEntry}.
      */
     protected final Page reserveEntry(long time, int maxBytes) {
@@ -100,7 +100,9 @@ public abstract class EntryLog {
         if (time < page.lastTime) {
             throw new IllegalStateException("time=" + time + " is below the last entry's time=" + page.lastTime);
         }
-        return page.length + maxBytes + PADDING_BYTES > page.array.length ? appendPage(time) : page;
+        return page.length + maxBytes + PADDING_BYTES > page.array.length
+                ? appendPage(time, maxBytes + PADDING_BYTES)
+                : page;
     }
 
     /** Returns the position of the entry that ends at {@code endOffset} of the last page. */
@@ -172,7 +174,7 @@ public abstract class EntryLog {
         return Math.min(low << PAGE_BITS, getTailPosition());
     }
 
-    private Page appendPage(long baseTime) {
+    private Page appendPage(long baseTime, int minBytes) {
         if (endPageNumber - firstPageNumber == ring.length) {
             Page[] larger = new Page[2 * ring.length];
             for (long pageNumber = firstPageNumber; pageNumber < endPageNumber; pageNumber++) {
@@ -182,7 +184,10 @@ public abstract class EntryLog {
         }
         // A page of at most a sixteenth of the log bounds the unused space in the first and last pages.
         int pageBytes = (int) Math.max(MIN_PAGE_BYTES, Math.min(MAX_PAGE_BYTES, totalPageBytes / 32));
-        lastPage = new Page(memory.acquireBuffer(pageBytes), baseTime, lastPage.precedingBytes + lastPage.length);
+        lastPage = new Page(
+                memory.acquireBuffer(Math.max(pageBytes, minBytes)),
+                baseTime,
+                lastPage.precedingBytes + lastPage.length);
         ring[(int) endPageNumber++ & (ring.length - 1)] = lastPage;
         totalPageBytes += lastPage.array.length;
         memory.addBytes(PAGE_OVERHEAD_BYTES);

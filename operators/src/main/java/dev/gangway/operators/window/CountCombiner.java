@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * Sums the on-time increments of each key and time interval. A sum has the time of its first increment, and sums are
- * drained in that order. Late increments keep their order but are not summed.
+ * drained in that order. Late increments keep their order but are not summed. A key may be a {@link TupleLayout tuple}.
  *
  * <p>The state tables evict this one from the CPU cache between barriers. So the index is only as large as the previous
  * round needed, and is cleared when a round starts, which loads it sequentially.
@@ -33,6 +33,11 @@ final class CountCombiner {
     private static final long INTERVAL_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final Sink sink;
+    private final TupleLayout tuples;
+
+    /** The size of the end of a key that is merged, and neither hashed nor compared. */
+    private final int numberBytes;
+
     private final ByteWriter entries = new ByteWriter(1024);
 
     /** Linear probing. A slot is 0, or 1 plus an entry's offset in units of {@link #ENTRY_ALIGNMENT}. */
@@ -41,7 +46,9 @@ final class CountCombiner {
     private int slotCount = MIN_SLOT_COUNT;
     private int entryCount;
 
-    CountCombiner(Sink sink) {
+    CountCombiner(TupleLayout tuples, Sink sink) {
+        this.tuples = tuples;
+        numberBytes = tuples.getNumberBytes();
         this.sink = sink;
     }
 
@@ -54,11 +61,19 @@ final class CountCombiner {
         if (entryCount == 0 || entryCount * SLOTS_PER_ENTRY > slotCount) {
             rebuildIndex();
         }
-        long hash = Key.computeHash(key, keyOffset, keyLength);
+        int comparedLength = keyLength - numberBytes;
+        long hash = Key.computeHash(key, keyOffset, comparedLength);
         if (!Increments.isLate(increment)) {
-            int index = findSlot(hash, intervalStart, key, keyOffset, keyLength);
-            if (slots[index] != 0) {
-                int offset = (slots[index] - 1) * ENTRY_ALIGNMENT + INCREMENT_OFFSET;
+            int index = findSlot(hash, intervalStart, key, keyOffset, comparedLength);
+            int found = (slots[index] - 1) * ENTRY_ALIGNMENT;
+            if (slots[index] != 0
+                    && (numberBytes == 0
+                            || tuples.mergeNumbers(
+                                    entries.getArray(),
+                                    found + KEY_OFFSET + comparedLength,
+                                    key,
+                                    keyOffset + comparedLength))) {
+                int offset = found + INCREMENT_OFFSET;
                 long sum = Increments.addOnTime(Bytes.getLong(entries.getArray(), offset), increment);
                 Bytes.putLong(entries.getArray(), offset, sum);
                 return true;
@@ -137,7 +152,8 @@ final class CountCombiner {
             if (!Increments.isLate(Bytes.getLong(array, entry + INCREMENT_OFFSET))) {
                 long hash = Bytes.getLong(array, entry + HASH_OFFSET);
                 long intervalStart = Bytes.getLong(array, entry + INTERVAL_OFFSET);
-                slots[findSlot(hash, intervalStart, array, entry + KEY_OFFSET, keyLength)] = encodeSlot(entry);
+                slots[findSlot(hash, intervalStart, array, entry + KEY_OFFSET, keyLength - numberBytes)] =
+                        encodeSlot(entry);
             }
             entry += getEntryBytes(keyLength);
         }
@@ -152,11 +168,11 @@ final class CountCombiner {
     }
 
     /** An encoding starts with its length, so equal prefixes of {@code keyLength} bytes are equal keys. */
-    private static boolean hasKey(byte[] array, int offset, byte[] key, int keyOffset, int keyLength) {
+    private boolean hasKey(byte[] array, int offset, byte[] key, int keyOffset, int keyLength) {
         if (keyLength <= Long.BYTES) {
             return Bytes.getPartialWord(array, offset, keyLength) == Bytes.getPartialWord(key, keyOffset, keyLength);
         }
-        int end = offset + Key.getEncodedLength(array, offset);
+        int end = offset + Key.getEncodedLength(array, offset) - numberBytes;
         return Arrays.equals(array, offset, end, key, keyOffset, keyOffset + keyLength);
     }
 }

@@ -2,13 +2,15 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record for each key that a key group's {@link WindowLog} refers to. Entries hold the record's address, so an
  * update of a count costs one cache miss, and no hash or comparison.
  *
  * <p>Layout in longs: the number of entries that refer to the record, with the mark as its sign bit; one count for each
- * window size; the key's words.
+ * window size; the words of the {@link AggregateTable}; the key's words.
  */
 final class CountRecords {
     private static final long MARK_FLAG = Long.MIN_VALUE;
@@ -16,11 +18,23 @@ final class CountRecords {
     private final RecordPages pages;
     private final int sizeCount;
 
+    /** The index of the key's first word among the longs of a record. */
+    private final int keyField;
+
+    private final @Nullable IntConsumer freeListener;
+
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
 
     CountRecords(int sizeCount, MemoryAccount memory) {
+        this(sizeCount, 0, null, memory);
+    }
+
+    /** {@code freeListener} receives the address of each record before it is freed. */
+    CountRecords(int sizeCount, int aggregateWordCount, @Nullable IntConsumer freeListener, MemoryAccount memory) {
+        keyField = 1 + sizeCount + aggregateWordCount;
+        this.freeListener = freeListener;
         pages = new RecordPages(memory);
         this.sizeCount = sizeCount;
     }
@@ -30,9 +44,13 @@ final class CountRecords {
         return 1 + sizeIndex;
     }
 
-    /** The index of the key's first word among the longs of a record. */
-    private int getKeyField() {
-        return 1 + sizeCount;
+    int getKeyField() {
+        return keyField;
+    }
+
+    /** The array in which the record starts at {@link RecordPages#getOffset}. */
+    long[] getWords(int address) {
+        return pages.getWords(address);
     }
 
     /** Loads the long at index {@code field} of each record. The short loop overlaps the cache misses. */
@@ -46,7 +64,7 @@ final class CountRecords {
 
     /** Loads each record up to the first word of its key. */
     void prefetchRecords(int[] addresses, int addressCount) {
-        int keyField = getKeyField();
+
         long sum = 0;
         for (int index = 0; index < addressCount; index++) {
             long[] words = pages.getWords(addresses[index]);
@@ -58,10 +76,10 @@ final class CountRecords {
 
     /** Returns the address of a new record without references, whose counts are 0. */
     int createRecord(long[] key, int keyStart, int keyEnd) {
-        int address = pages.allocateRecord(getKeyField() + keyEnd - keyStart);
+        int address = pages.allocateRecord(keyField + keyEnd - keyStart);
         long[] words = pages.getWords(address);
         int offset = RecordPages.getOffset(address);
-        for (int field = 0; field < getKeyField(); field++) {
+        for (int field = 0; field < keyField; field++) {
             words[offset++] = 0;
         }
         for (int index = keyStart; index < keyEnd; index++) {
@@ -73,7 +91,7 @@ final class CountRecords {
     /** The first word of a key determines its length, so a shorter key differs before its record ends. */
     boolean hasKey(int address, long[] key, int keyStart, int keyEnd) {
         long[] words = pages.getWords(address);
-        int offset = RecordPages.getOffset(address) + getKeyField();
+        int offset = RecordPages.getOffset(address) + keyField;
         return words[offset] == key[keyStart]
                 && (keyEnd - keyStart == 1
                         || Arrays.equals(words, offset, offset + keyEnd - keyStart, key, keyStart, keyEnd));
@@ -81,8 +99,7 @@ final class CountRecords {
 
     int computeKeyHash(int address) {
         int offset = RecordPages.getOffset(address);
-        return KeyIndex.computeHash(
-                pages.getWords(address), offset + getKeyField(), offset + pages.getRecordWords(address));
+        return KeyIndex.computeHash(pages.getWords(address), offset + keyField, offset + pages.getRecordWords(address));
     }
 
     /** Returns the new number of references. A record without references is passed to {@link #freeRecord}. */
@@ -91,11 +108,15 @@ final class CountRecords {
     }
 
     void freeRecord(int address) {
+        if (freeListener != null) {
+            freeListener.accept(address);
+        }
         pages.freeRecord(address);
     }
 
-    void addCount(int address, int sizeIndex, long delta) {
-        pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] += delta;
+    /** Returns the new count. */
+    long addCount(int address, int sizeIndex, long delta) {
+        return pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] += delta;
     }
 
     void addToAllCounts(int address, long delta) {
@@ -125,7 +146,7 @@ final class CountRecords {
         long[] words = pages.getWords(address);
         int offset = RecordPages.getOffset(address);
         words[offset] &= ~MARK_FLAG;
-        rows.writeRow(words, offset + getCountField(0), offset + getKeyField(), windowEnd);
+        rows.writeRow(words, offset + getCountField(0), offset + keyField, windowEnd);
     }
 
     /** Writes the row of each record with a non-zero count for {@code sizeIndex}. Returns the number of records. */

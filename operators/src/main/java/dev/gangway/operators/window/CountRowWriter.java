@@ -12,19 +12,32 @@ final class CountRowWriter {
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
     private @Nullable CountRowEncoder encoder;
+    private @Nullable RuleRows ruleRows;
     private boolean avroIntegers;
     private long rowCount;
 
-    void start(CountRowEncoder encoder, BatchSink rows, int keyGroup) {
+    /** Exactly one of {@code encoder} and {@code ruleRows} is null. */
+    void start(@Nullable CountRowEncoder encoder, @Nullable RuleRows ruleRows, BatchSink rows, int keyGroup) {
         this.encoder = encoder;
-        avroIntegers = encoder.hasOnlyAvroIntegers();
+        this.ruleRows = ruleRows;
+        avroIntegers = encoder != null && encoder.hasOnlyAvroIntegers();
         rowCount = 0;
         batches.start(rows, keyGroup, 0);
     }
 
-    /** The counts run from {@code countsOffset} to {@code keyOffset}, where the key's words start. */
+    /** Sets the included fields of the next row. */
+    void includeFields(IncludedFieldsLog.Cursor event) {
+        event.wrapFields(Objects.requireNonNull(ruleRows).includedFields);
+    }
+
+    /** Without rules, the counts run from {@code countsOffset} to {@code keyOffset}, where the key's words start. */
     void writeRow(long[] words, int countsOffset, int keyOffset, long windowEnd) {
         batches.setTimestampMs(windowEnd);
+        if (ruleRows != null) {
+            int record = countsOffset - CountRecords.getCountField(0);
+            rowCount += ruleRows.appendRow(words, record, keyOffset, windowEnd, batches) ? 1 : 0;
+            return;
+        }
         if (!avroIntegers
                 || !batches.appendShortAvroRow(
                         Key.decodeLong(words, keyOffset), windowEnd, words, countsOffset, keyOffset)) {

@@ -17,17 +17,50 @@ final class EntryBatch {
     /** The key of entry i is {@code keyWords[keyStarts[i]]} up to {@code keyWords[keyStarts[i + 1]]}. */
     final int[] keyStarts = new int[CAPACITY + 1];
 
-    final long[] keyWords = new long[CAPACITY * Key.MAX_WORDS];
+    final long[] keyWords = new long[CAPACITY * (Key.MAX_WORDS + 1)];
+
+    /** For tuples: the part of the changelog batch that follows the key. */
+    final int[] payloadStarts = new int[CAPACITY];
+
+    final int[] payloadEnds = new int[CAPACITY];
+
+    /** The values of the {@link AggregateTable}, entry by entry. */
+    long[] values = new long[0];
+
+    /** Returns {@link #values}, with space for {@code valueCount} for each entry. */
+    long[] reserveValues(int valueCount) {
+        if (values.length < CAPACITY * valueCount) {
+            values = new long[CAPACITY * valueCount];
+        }
+        return values;
+    }
+
+    /** Adds an entry whose key is an encoded key and then {@code lastWord}, and returns its index. */
+    int addPair(byte[] key, int keyOffset, int keyLength, long lastWord) {
+        int keyStart = keyStarts[entryCount];
+        int keyEnd = Key.copyToWords(key, keyOffset, keyLength, keyWords, keyStart);
+        keyWords[keyEnd++] = lastWord;
+        hashes[entryCount] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
+        keyStarts[entryCount + 1] = keyEnd;
+        return entryCount++;
+    }
 
     /** Replaces the content with the next entries of {@code changelogBatch}. Returns false if there are none. */
-    boolean readEntries(ChangelogReader entry, byte[] changelogBatch) {
+    boolean readEntries(ChangelogReader entry, byte[] changelogBatch, boolean hasTuples) {
         int count = 0;
         int keyStart = 0;
         for (; count < CAPACITY && entry.readNextEntry(); count++) {
             times[count] = entry.getTime();
             increments[count] = entry.getValue();
-            int keyEnd =
-                    Key.copyToWords(changelogBatch, entry.getKeyOffset(), entry.getKeyLength(), keyWords, keyStart);
+            int keyOffset = entry.getKeyOffset();
+            int keyLength = entry.getKeyLength();
+            if (hasTuples) {
+                payloadEnds[count] = keyOffset + keyLength;
+                keyOffset += Key.TUPLE_HEADER_BYTES;
+                keyLength = Key.getEncodedLength(changelogBatch, keyOffset);
+                payloadStarts[count] = keyOffset + keyLength;
+            }
+            int keyEnd = Key.copyToWords(changelogBatch, keyOffset, keyLength, keyWords, keyStart);
             hashes[count] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
             keyStarts[count + 1] = keyEnd;
             keyStart = keyEnd;

@@ -3,12 +3,15 @@ package dev.gangway.operators.window;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counts of late events by the start of their event time's slide, since a late event leaves a window by its event
  * time. Events of a frequent key share a sum, so that a hot key takes no memory per late event. Each sum holds a
- * reference to its key's record.
+ * reference to its key's record. With an {@link AggregateTable}, a sum is followed by its values, and only events with
+ * equal values share one.
  */
 final class LateEntryIndex {
     /** A list, its tree node and its boxed key. */
@@ -19,8 +22,14 @@ final class LateEntryIndex {
 
     /** A sum has a signed count in its upper half, and a record's address in its lower half. */
     private static final class SumList {
-        long[] sums = new long[1];
+        long[] sums;
+
+        /** In longs. */
         int length;
+
+        SumList(int capacity) {
+            sums = new long[capacity];
+        }
 
         long getMemoryBytes() {
             return LIST_OVERHEAD_BYTES + (long) sums.length * Long.BYTES;
@@ -30,21 +39,34 @@ final class LateEntryIndex {
     private final EntryBatch batch = WindowScratch.getCurrent().batch;
     private final CountRecords records;
     private final KeyIndex keys;
+    private final @Nullable AggregateTable aggregates;
+
+    /** The longs of one sum. */
+    private final int stride;
+
     private final MemoryAccount memory;
     private final TreeMap<Long, SumList> listsByEventTime = new TreeMap<>();
 
-    LateEntryIndex(CountRecords records, KeyIndex keys, MemoryAccount memory) {
+    LateEntryIndex(CountRecords records, KeyIndex keys, @Nullable AggregateTable aggregates, MemoryAccount memory) {
+        this.aggregates = aggregates;
+        stride = 1 + (aggregates == null ? 0 : aggregates.getValueCount());
         this.records = records;
         this.keys = keys;
         this.memory = memory;
     }
 
     /** {@code delta} is 1 for an event, and -1 to undo one. */
-    void addEvent(long eventTime, int address, int delta) {
-        SumList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new SumList());
+    void addEvent(long eventTime, int address, long[] values, int delta) {
+        SumList list = listsByEventTime.computeIfAbsent(eventTime, unused -> new SumList(stride));
         long addend = (long) delta << Integer.SIZE;
-        for (int index = list.length - 1; index >= Math.max(0, list.length - SEARCHED_SUM_COUNT); index--) {
-            if ((int) list.sums[index] == address && Math.abs(getCount(list.sums[index])) < Integer.MAX_VALUE) {
+        // An observed value has no inverse, so an undo must cancel the sum that has the event.
+        boolean cancels = delta < 0 && aggregates != null;
+        int searchStart = cancels ? 0 : Math.max(0, list.length - SEARCHED_SUM_COUNT * stride);
+        for (int index = list.length - stride; index >= searchStart; index -= stride) {
+            long count = getCount(list.sums[index]);
+            if ((int) list.sums[index] == address
+                    && (cancels ? count > 0 : Math.abs(count) < Integer.MAX_VALUE)
+                    && Arrays.equals(list.sums, index + 1, index + stride, values, 0, stride - 1)) {
                 list.sums[index] += addend;
                 return;
             }
@@ -55,17 +77,39 @@ final class LateEntryIndex {
             list.sums = Arrays.copyOf(list.sums, 2 * list.length);
             memory.addBytes((long) list.length * Long.BYTES);
         }
-        list.sums[list.length++] = addend | address;
+        list.sums[list.length] = addend | address;
         records.addReferences(address, 1);
+        if (aggregates != null) {
+            System.arraycopy(values, 0, list.sums, list.length + 1, stride - 1);
+            aggregates.retainValues(values, 0);
+        }
+        list.length += stride;
+    }
+
+    /** Passes the events of the records in {@code addresses} to {@link AggregateTable#observeValues} again. */
+    void observeEvents(AggregateTable table, BitSet addresses) {
+        listsByEventTime.forEach((eventTime, list) -> {
+            for (int index = 0; index < list.length; index += stride) {
+                if (getCount(list.sums[index]) > 0 && addresses.get((int) list.sums[index])) {
+                    table.observeValues((int) list.sums[index], eventTime, list.sums, index + 1);
+                }
+            }
+        });
     }
 
     void removeEventsBefore(long eventTime) {
         while (!listsByEventTime.isEmpty() && listsByEventTime.firstKey() < eventTime) {
             SumList list = listsByEventTime.pollFirstEntry().getValue();
-            for (int start = 0; start < list.length; start += EntryBatch.CAPACITY) {
-                int addressCount = Math.min(EntryBatch.CAPACITY, list.length - start);
-                for (int index = 0; index < addressCount; index++) {
-                    batch.addresses[index] = (int) list.sums[start + index];
+            for (int index = 0; index < list.length; ) {
+                int addressCount = 0;
+                for (; index < list.length && addressCount < EntryBatch.CAPACITY; index += stride) {
+                    batch.addresses[addressCount++] = (int) list.sums[index];
+                    if (aggregates != null) {
+                        aggregates.releaseValues(list.sums, index + 1);
+                    }
+                }
+                if (aggregates != null) {
+                    aggregates.finishRelease();
                 }
                 keys.releaseRecords(batch, addressCount);
             }
@@ -86,10 +130,14 @@ final class LateEntryIndex {
     long addToCounts(long fromTime, long toTime, int sizeIndex, int delta) {
         long sumCount = 0;
         for (SumList list : listsByEventTime.subMap(fromTime, toTime).values()) {
-            for (int index = 0; index < list.length; index++) {
-                records.addCount((int) list.sums[index], sizeIndex, delta * getCount(list.sums[index]));
+            for (int index = 0; index < list.length; index += stride) {
+                long count = delta * getCount(list.sums[index]);
+                records.addCount((int) list.sums[index], sizeIndex, count);
+                if (aggregates != null) {
+                    aggregates.addValues((int) list.sums[index], sizeIndex, list.sums, index + 1, count);
+                }
             }
-            sumCount += list.length;
+            sumCount += list.length / stride;
         }
         return sumCount;
     }

@@ -2,6 +2,8 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.EntryCursor;
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a window end over a key group's entries, forwards or backwards, and updates the counts.
@@ -13,6 +15,11 @@ import java.util.Arrays;
  */
 final class SlidingWindow {
     private final CountRecords records;
+    private final @Nullable AggregateTable aggregates;
+
+    /** Null unless the stage writes a row for each event. */
+    private final IncludedFieldsLog.@Nullable Cursor eventCursor;
+
     private final long[] sizesMs;
     private final int largestSizeIndex;
     private final WindowLog.Cursor onTimeCursor;
@@ -35,11 +42,15 @@ final class SlidingWindow {
             WindowLog lateLog,
             CountRecords records,
             LateEntryIndex lateEntries,
+            @Nullable AggregateTable aggregates,
+            @Nullable IncludedFieldsLog includedFields,
             long[] sizesMs,
             int largestSizeIndex,
             long windowEnd) {
         this.lateEntries = lateEntries;
         this.records = records;
+        this.aggregates = aggregates;
+        eventCursor = includedFields == null ? null : includedFields.getRowCursor();
         this.sizesMs = sizesMs;
         this.largestSizeIndex = largestSizeIndex;
         this.windowEnd = windowEnd;
@@ -81,6 +92,9 @@ final class SlidingWindow {
     void resumeCursors() {
         onTimeCursor.resumeAtEnd();
         lateCursor.resumeAtEnd();
+        if (eventCursor != null) {
+            eventCursor.resumeAtEnd();
+        }
         for (EntryCursor cursor : expiryCursors) {
             cursor.resumeAtEnd();
         }
@@ -90,6 +104,9 @@ final class SlidingWindow {
     void seekCursors() {
         onTimeCursor.seekTime(windowEnd);
         lateCursor.seekTime(windowEnd);
+        if (eventCursor != null) {
+            eventCursor.seekTime(windowEnd);
+        }
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             expiryCursors[sizeIndex].seekTime(windowEnd - sizesMs[sizeIndex]);
             earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowEnd - sizesMs[sizeIndex]);
@@ -110,7 +127,7 @@ final class SlidingWindow {
      * Moves the window end forwards; with rows, at most to the first one above {@link #findNextChangeTime}.
      *
      * @param targetEnd how far the following calls will move it; the counts that they update are prefetched
-     * @param writeRows whether to write a row for each key with an entry in the last slide
+     * @param writeRows whether to write a row for each key with an entry in the last slide, or for each such event
      */
     void advanceTo(long newWindowEnd, long targetEnd, boolean writeRows, WindowScratch scratch) {
         windowEnd = newWindowEnd;
@@ -122,9 +139,15 @@ final class SlidingWindow {
                 earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
             }
         }
-        int markedCount = addEntries(writeRows, scratch);
+        int markedCount = addEntries(writeRows && eventCursor == null, scratch);
         for (int index = 0; index < markedCount; index++) {
             records.writeRow(scratch.markedAddresses[index], windowEnd, scratch.rowWriter);
+        }
+        for (; eventCursor != null && eventCursor.getTime() < windowEnd; eventCursor.moveToNext()) {
+            if (writeRows) {
+                scratch.rowWriter.includeFields(eventCursor);
+                records.writeRow(eventCursor.getAddress(), windowEnd, scratch.rowWriter);
+            }
         }
     }
 
@@ -135,26 +158,44 @@ final class SlidingWindow {
 
     /** Moves the window end backwards. The logs must still have the entries of that window. */
     void rewindTo(long newWindowEnd) {
+        BitSet changedAddresses = aggregates != null && aggregates.observesValues() ? new BitSet() : null;
         for (onTimeCursor.seekTime(newWindowEnd); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
-            addToWindows(
-                    onTimeCursor.getTime(),
-                    onTimeCursor.getAddress(),
-                    -Increments.getOnTimeCount(onTimeCursor.getIncrement()));
+            addToWindows(onTimeCursor.getTime(), onTimeCursor, -1);
+            if (changedAddresses != null) {
+                changedAddresses.set(onTimeCursor.getAddress());
+            }
         }
         for (lateCursor.seekTime(newWindowEnd); lateCursor.getTime() < windowEnd; lateCursor.moveToNext()) {
             addLateEntry(-1);
+            if (changedAddresses != null) {
+                changedAddresses.set(lateCursor.getAddress());
+            }
         }
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             long newStart = newWindowEnd - sizesMs[sizeIndex];
             long oldStart = windowEnd - sizesMs[sizeIndex];
             WindowLog.Cursor cursor = expiryCursors[sizeIndex];
             for (cursor.seekTime(newStart); cursor.getTime() < Math.min(oldStart, newWindowEnd); cursor.moveToNext()) {
-                records.addCount(cursor.getAddress(), sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()));
+                addToWindow(cursor, sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()), 1);
             }
             work += lateEntries.addToCounts(newStart, oldStart, sizeIndex, 1);
         }
         windowEnd = newWindowEnd;
+        if (aggregates != null && changedAddresses != null && !changedAddresses.isEmpty()) {
+            rebuildObservedValues(aggregates, changedAddresses);
+        }
         seekCursors();
+    }
+
+    /** Recomputes the aggregates without an inverse, for the records in {@code addresses}. It scans the whole log. */
+    private void rebuildObservedValues(AggregateTable table, BitSet addresses) {
+        addresses.stream().forEach(table::clearObservedValues);
+        for (onTimeCursor.seekTime(Long.MIN_VALUE); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
+            if (addresses.get(onTimeCursor.getAddress())) {
+                table.observeValues(onTimeCursor.getAddress(), onTimeCursor.getTime(), onTimeCursor.readValues(), 0);
+            }
+        }
+        lateEntries.observeEvents(table, addresses);
     }
 
     private void expireOnTimeEntries(int sizeIndex, long prefetchTime, int[] addresses) {
@@ -164,10 +205,13 @@ final class SlidingWindow {
             if (prefetchedCount == 0) {
                 prefetchedCount = cursor.peekAddresses(prefetchTime, addresses);
                 records.prefetchField(addresses, prefetchedCount, CountRecords.getCountField(sizeIndex));
+                if (aggregates != null) {
+                    aggregates.prefetchExpiry(cursor, addresses, prefetchedCount, sizeIndex);
+                }
                 work += prefetchedCount;
             }
             prefetchedCount--;
-            records.addCount(cursor.getAddress(), sizeIndex, -Increments.getOnTimeCount(cursor.getIncrement()));
+            addToWindow(cursor, sizeIndex, Increments.getOnTimeCount(cursor.getIncrement()), -1);
         }
         prefetchedCounts[sizeIndex] = prefetchedCount;
     }
@@ -178,6 +222,13 @@ final class SlidingWindow {
         for (; onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
             int address = onTimeCursor.getAddress();
             records.addToAllCounts(address, Increments.getOnTimeCount(onTimeCursor.getIncrement()));
+            if (aggregates != null) {
+                long[] values = onTimeCursor.readValues();
+                for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
+                    aggregates.addValues(address, sizeIndex, values, 0, 1);
+                }
+                aggregates.observeValues(address, onTimeCursor.getTime(), values, 0);
+            }
             markedCount += mark ? markRecord(address, markedCount, scratch) : 0;
             work++;
         }
@@ -198,8 +249,12 @@ final class SlidingWindow {
     /** Adds the entry at {@link #lateCursor}, or undoes it if {@code delta} is -1. */
     private void addLateEntry(int delta) {
         long eventTime = lateCursor.getTime() - Increments.getLatenessMs(lateCursor.getIncrement());
-        lateEntries.addEvent(eventTime, lateCursor.getAddress(), delta);
-        addToWindows(eventTime, lateCursor.getAddress(), delta);
+        long[] values = lateCursor.readValues();
+        lateEntries.addEvent(eventTime, lateCursor.getAddress(), values, delta);
+        if (aggregates != null && delta > 0) {
+            aggregates.observeValues(lateCursor.getAddress(), eventTime, values, 0);
+        }
+        addToWindows(eventTime, lateCursor, delta);
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
                 earliestLateTimes[sizeIndex] = Math.min(earliestLateTimes[sizeIndex], eventTime);
@@ -207,12 +262,21 @@ final class SlidingWindow {
         }
     }
 
-    /** Adds {@code delta} to the count of each size whose window starts at or before {@code eventTime}. */
-    private void addToWindows(long eventTime, int address, long delta) {
+    /** Adds or removes {@code entry} in each size whose window starts at or before {@code eventTime}. */
+    private void addToWindows(long eventTime, WindowLog.Cursor entry, int sign) {
+        long eventCount = Increments.isLate(entry.getIncrement()) ? 1 : Increments.getOnTimeCount(entry.getIncrement());
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
             if (eventTime >= windowEnd - sizesMs[sizeIndex]) {
-                records.addCount(address, sizeIndex, delta);
+                addToWindow(entry, sizeIndex, eventCount, sign);
             }
+        }
+    }
+
+    /** {@code sign} is 1 to add the entry, and -1 to remove it. */
+    private void addToWindow(WindowLog.Cursor entry, int sizeIndex, long eventCount, int sign) {
+        records.addCount(entry.getAddress(), sizeIndex, sign * eventCount);
+        if (aggregates != null && aggregates.addsValues()) {
+            aggregates.addValues(entry.getAddress(), sizeIndex, entry.readValues(), 0, sign);
         }
     }
 }

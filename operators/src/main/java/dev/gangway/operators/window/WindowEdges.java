@@ -1,26 +1,32 @@
 package dev.gangway.operators.window;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.gangway.operators.event.EventEdge;
+import dev.gangway.operators.event.EventProblems;
+import dev.gangway.operators.event.EventProjection;
 import dev.gangway.operators.event.EventRecords;
 import dev.gangway.operators.exception.ExceptionRouter;
-import dev.gangway.operators.exception.MissingKeyRows;
+import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edges from the producer of a job's unique events to its window stages. An event goes to each stage whose key it
- * has, and is reported to the exceptions stage if it is late or lacks a key.
+ * The edges from the producer of a job's unique events to its window stages. An event goes to each stage that has
+ * not skipped it, and is reported to the exceptions stage if it is late or has problems.
  */
 public final class WindowEdges implements EventEdge {
     private final WindowRouter[] windowRouters;
     private final ExceptionRouter exceptions;
-    private final ExceptionRows lateRows;
-    private final MissingKeyRows missingKeyRows;
+    private final ExceptionRows rows;
+    private final ByteReader problems = new ByteReader();
 
     /** Null if the job's events have no id. */
     private final @Nullable Key reportedId;
@@ -30,32 +36,50 @@ public final class WindowEdges implements EventEdge {
                 .map(window -> new WindowRouter(job, window, context.router(), context.combines()))
                 .toArray(WindowRouter[]::new);
         exceptions = new ExceptionRouter(job.maxParallelism(), context.router());
-        lateRows = new ExceptionRows(job.source().describeEventTime());
-        missingKeyRows = new MissingKeyRows(job);
+        rows = new ExceptionRows(job.source().describeEventTime());
+
         reportedId = job.deduplicate() == null ? null : new Key();
+    }
+
+    /** What the source must encode for {@link #routeEvent}: one projection for each window stage. */
+    public static List<EventProjection> createProjections(JobSpec job) {
+        return IntStream.range(0, job.windows().size())
+                .mapToObj(index -> createProjection(job, index))
+                .toList();
+    }
+
+    private static EventProjection createProjection(JobSpec job, int windowIndex) {
+        JobSpec.Window window = job.windows().get(windowIndex);
+        if (window.hasRules()) {
+            return new RuleProjection(job, window);
+        }
+        return (event, record, problems) -> {
+            Key key = event.getWindowKey(windowIndex);
+            key.writeEncoding(record);
+            if (key.isMissing()) {
+                problems.addMissingKey(window.keyField(), key);
+            }
+        };
     }
 
     @Override
     public int routeEvent(byte[] array, int record, int end) {
         long effectiveTime = Bytes.getLong(array, record);
-        int offset = EventRecords.findLatenessOffset(array, record);
-        long latenessMs = Bytes.getVarint(array, offset);
-        offset += Bytes.getVarintSize(latenessMs);
-        long eventTime = effectiveTime - latenessMs;
-        for (int windowIndex = 0; windowIndex < windowRouters.length; windowIndex++) {
-            int keyLength = Key.getEncodedLength(array, offset);
-            if (Key.isMissing(array, offset)) {
-                missingKeyRows.addMissingKey(windowIndex, array, offset);
-            } else {
-                windowRouters[windowIndex].routeEvent(array, offset, keyLength, eventTime, effectiveTime);
+        int offset = EventRecords.findStatusOffset(array, record);
+        long status = Bytes.getVarint(array, offset);
+        offset += Bytes.getVarintSize(status);
+        long eventTime = effectiveTime - EventRecords.getLatenessMs(status);
+        for (WindowRouter windowRouter : windowRouters) {
+            int length = Key.getEncodedLength(array, offset);
+            if (!Key.isMissing(array, offset)) {
+                windowRouter.routeEvent(array, offset, length, eventTime, effectiveTime);
             }
-            offset += keyLength;
+            offset += length;
         }
-        if (missingKeyRows.hasMissingKeys()) {
-            reportMissingKeys(array, record, Bytes.getLong(array, offset), effectiveTime);
-            offset += Long.BYTES;
+        if (EventRecords.hasProblems(status)) {
+            offset = reportProblems(array, record, offset, end, effectiveTime);
         }
-        if (latenessMs != 0) {
+        if (eventTime != effectiveTime) {
             reportLateEvent(array, record, eventTime, effectiveTime);
         }
         return offset;
@@ -70,23 +94,33 @@ public final class WindowEdges implements EventEdge {
 
     @Override
     public long getMaxLatenessMs() {
-        return lateRows.getMaxLatenessMs();
+        return rows.getMaxLatenessMs();
     }
 
     private void reportLateEvent(byte[] array, int record, long eventTime, long effectiveTime) {
         Key id = readId(array, record);
         int partition = EventRecords.getPartition(array, record);
-        ByteWriter row = lateRows.encodeLateRow(
-                id, eventTime, effectiveTime, partition, EventRecords.getInputOffset(array, record));
+        ByteWriter row =
+                rows.encodeLateRow(id, eventTime, effectiveTime, partition, EventRecords.getInputOffset(array, record));
         exceptions.routeRow(id, effectiveTime, partition, row);
     }
 
-    private void reportMissingKeys(byte[] array, int record, long partitionWatermark, long effectiveTime) {
+    /** Returns the offset after the problems, which start at {@code offset}. */
+    private int reportProblems(byte[] array, int record, int offset, int end, long effectiveTime) {
         Key id = readId(array, record);
         int partition = EventRecords.getPartition(array, record);
-        ByteWriter row =
-                missingKeyRows.takeRow(id, partitionWatermark, partition, EventRecords.getInputOffset(array, record));
-        exceptions.routeRow(id, effectiveTime, partition, row);
+        long watermark = Bytes.getLong(array, offset);
+        problems.wrapArray(array, offset + Long.BYTES, end - offset - Long.BYTES);
+        for (ExceptionRows.Reason reason : EventProblems.REASONS) {
+            int start = problems.skipPrefixedBytes();
+            String detail = new String(array, start, problems.getPosition() - start, UTF_8);
+            if (!detail.isEmpty()) {
+                ByteWriter row = rows.encodeRow(
+                        reason, id, watermark, partition, EventRecords.getInputOffset(array, record), detail);
+                exceptions.routeRow(id, effectiveTime, partition, row);
+            }
+        }
+        return problems.getPosition();
     }
 
     private @Nullable Key readId(byte[] array, int record) {

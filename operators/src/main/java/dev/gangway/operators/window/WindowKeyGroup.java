@@ -6,7 +6,9 @@ import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
 import dev.gangway.protocol.job.Watermarks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one key group of a window stage, and the writer of its count rows. Its only input is the changelog that
@@ -35,7 +37,16 @@ public final class WindowKeyGroup implements DeferredState {
     private final long historyMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
-    private final CountRowEncoder rowEncoder;
+
+    /** A stage has either this encoder, or rules. */
+    private final @Nullable CountRowEncoder rowEncoder;
+
+    private final @Nullable RuleRows ruleRows;
+
+    /** Null unless the entries are tuples. */
+    private final @Nullable AggregateTable aggregates;
+
+    private final @Nullable IncludedFieldsLog includedFields;
     private final MemoryAccount memory;
     private final PendingBatches pendingBatches;
     private final WindowLog onTimeLog;
@@ -72,19 +83,35 @@ public final class WindowKeyGroup implements DeferredState {
         historyMs = window.computeHistoryMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
         slide = new Slide(window.slideMs());
-        rowEncoder = CountRowEncoder.createEncoder(job, window);
+
         int largestSizeIndex = window.sizesMs().indexOf(largestSizeMs);
         memory = parentMemory.createChild();
         pendingBatches = new PendingBatches(memory);
-        CountRecords records = new CountRecords(sizesMs.length, memory);
+        CountRecords records;
+        if (window.hasRules()) {
+            RowLayout layout = RowLayout.createLayout(job, window);
+            AggregateTable table = new AggregateTable(window, layout, sizesMs, memory);
+            records = table.getRecords();
+            rowEncoder = null;
+            ruleRows = new RuleRows(job, window, layout, table);
+            aggregates = new TupleLayout(window.rules()).hasTuples() ? table : null;
+        } else {
+            records = new CountRecords(sizesMs.length, memory);
+            rowEncoder = CountRowEncoder.createEncoder(job, window);
+            ruleRows = null;
+            aggregates = null;
+        }
+        includedFields = window.rules().includedFields().isEmpty() ? null : new IncludedFieldsLog(memory);
         keys = new KeyIndex(records, memory);
-        onTimeLog = new WindowLog(keys, memory);
-        lateLog = new WindowLog(keys, memory);
+        onTimeLog = new WindowLog(keys, aggregates, memory);
+        lateLog = new WindowLog(keys, aggregates, memory);
         slidingWindow = new SlidingWindow(
                 onTimeLog,
                 lateLog,
                 records,
-                new LateEntryIndex(records, keys, memory),
+                new LateEntryIndex(records, keys, aggregates, memory),
+                aggregates,
+                includedFields,
                 sizesMs,
                 largestSizeIndex,
                 slide.findStart(Watermarks.MIN));
@@ -178,6 +205,9 @@ public final class WindowKeyGroup implements DeferredState {
         pendingBatches.truncateFrom(watermark, scratch.entry);
         onTimeLog.truncateFrom(watermark);
         lateLog.truncateFrom(watermark);
+        if (includedFields != null) {
+            includedFields.truncateFrom(watermark);
+        }
         slidingWindow.seekCursors();
         skipThrough(rowTime);
     }
@@ -188,7 +218,13 @@ public final class WindowKeyGroup implements DeferredState {
         slidingWindow.releaseBefore(minWindowEnd);
         onTimeLog.releaseBefore(minWindowEnd - largestSizeMs);
         lateLog.releaseBefore(minWindowEnd);
+        if (includedFields != null) {
+            includedFields.releaseBefore(minWindowEnd);
+        }
         keys.shrinkIncrementally();
+        if (aggregates != null) {
+            aggregates.releaseBefore(minWindowEnd - largestSizeMs);
+        }
         pendingBatches.removeBefore(Math.min(watermark, emittedThrough) - largestSizeMs);
     }
 
@@ -199,7 +235,12 @@ public final class WindowKeyGroup implements DeferredState {
 
     @Override
     public long getPendingBytes() {
-        return pendingBatches.getByteCount() + onTimeLog.countPendingBytes() + lateLog.countPendingBytes();
+        long entryBytes = onTimeLog.countPendingBytes() + lateLog.countPendingBytes();
+        if (includedFields != null && entryBytes > 0) {
+            entryBytes +=
+                    includedFields.countBytesFrom(includedFields.getRowCursor().getPosition());
+        }
+        return pendingBatches.getByteCount() + entryBytes;
     }
 
     @Override
@@ -237,11 +278,22 @@ public final class WindowKeyGroup implements DeferredState {
     /** Appends the entries of {@code batch}, which the scratch reader has wrapped, to the logs. */
     private void appendEntries(byte[] batch) {
         EntryBatch entries = scratch.batch;
-        while (entries.readEntries(scratch.entry, batch)) {
+        while (entries.readEntries(scratch.entry, batch, aggregates != null)) {
             keys.acquireRecords(entries);
+            if (aggregates != null) {
+                aggregates.acquireValues(entries, batch);
+            }
             for (int index = 0; index < entries.entryCount; index++) {
                 WindowLog log = Increments.isLate(entries.increments[index]) ? lateLog : onTimeLog;
-                log.appendEntry(entries.times[index], entries.increments[index], entries.addresses[index]);
+                log.appendEntry(entries, index);
+                if (includedFields != null) {
+                    includedFields.appendEntry(
+                            entries.times[index],
+                            entries.addresses[index],
+                            batch,
+                            entries.payloadStarts[index],
+                            entries.payloadEnds[index]);
+                }
             }
             appendedCount += entries.entryCount;
         }
@@ -251,7 +303,7 @@ public final class WindowKeyGroup implements DeferredState {
     /** Returns whether no work is left up to {@code targetEnd}. It always advances by at least one window end. */
     private boolean advanceWindow(long targetEnd, long suppressedThrough, long workLimit, BatchSink rows) {
         CountRowWriter rowWriter = scratch.rowWriter;
-        rowWriter.start(rowEncoder, rows, keyGroup);
+        rowWriter.start(rowEncoder, ruleRows, rows, keyGroup);
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {
             boolean hasRows = windowEnd > suppressedThrough;

@@ -4,13 +4,15 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.EntryLog;
 import dev.gangway.operators.state.MemoryAccount;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The on-time or the late entries of a window key group, in time order. An on-time entry is read once for each window size and twice more, so entries have a
  * fixed width, and hold a reference to their key's record in {@link CountRecords}.
  *
  * <p>Layout: one long with the time since the page's base time (20 bits), the {@link Increments} value (12) and the
- * address (32). If the time or the value does not fit, the upper 32 bits are all set, and both follow as longs.
+ * address (32). If the time or the value does not fit, the upper 32 bits are all set, and both follow as longs. The values of the
+ * {@link AggregateTable}, if there is one, come last.
  */
 final class WindowLog extends EntryLog {
     private static final int TIME_SHIFT = 44;
@@ -19,11 +21,15 @@ final class WindowLog extends EntryLog {
     private static final int WIDE_ENTRY_BYTES = 3 * Long.BYTES;
 
     static final class Cursor extends EntryCursor {
+        private final int valueBytes;
+        private final long[] values;
         private long increment;
         private int address;
 
         private Cursor(WindowLog log) {
             super(log);
+            valueBytes = log.valueBytes;
+            values = new long[valueBytes / Long.BYTES];
         }
 
         @Override
@@ -33,16 +39,24 @@ final class WindowLog extends EntryLog {
             if (isWide(word)) {
                 time = Bytes.getLong(array, offset + Long.BYTES);
                 increment = Bytes.getLong(array, offset + 2 * Long.BYTES);
-                endOffset = offset + WIDE_ENTRY_BYTES;
+                endOffset = offset + WIDE_ENTRY_BYTES + valueBytes;
             } else {
                 time = baseTime + (word >>> TIME_SHIFT);
                 increment = (word >>> Integer.SIZE) & INCREMENT_MASK;
-                endOffset = offset + Long.BYTES;
+                endOffset = offset + Long.BYTES + valueBytes;
             }
         }
 
         long getIncrement() {
             return increment;
+        }
+
+        /** Returns the entry's values in an array that the next call overwrites. */
+        long[] readValues() {
+            for (int index = 0; index < values.length; index++) {
+                values[index] = Bytes.getLong(array, endOffset - valueBytes + index * Long.BYTES);
+            }
+            return values;
         }
 
         int getAddress() {
@@ -63,9 +77,25 @@ final class WindowLog extends EntryLog {
                     break;
                 }
                 addresses[count++] = (int) word;
-                offset += wide ? WIDE_ENTRY_BYTES : Long.BYTES;
+                offset += (wide ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
             }
             return count;
+        }
+
+        /**
+         * Copies the value {@code valueIndex} of the {@code count} entries that {@link #peekAddresses} returned, where it is
+         * the address of a pair. Returns the number of addresses.
+         */
+        int peekPairs(int valueIndex, int count, int[] addresses) {
+            int pairCount = 0;
+            for (int index = 0, end = endOffset; index < count; index++) {
+                if (index > 0) {
+                    end += (isWide(Bytes.getLong(array, end)) ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
+                }
+                addresses[pairCount] = (int) Bytes.getLong(array, end - valueBytes + valueIndex * Long.BYTES);
+                pairCount += addresses[pairCount] == DistinctAccumulator.NO_PAIR ? 0 : 1;
+            }
+            return pairCount;
         }
 
         /** Moves past the {@code count} entries that {@link #peekAddresses} returned. */
@@ -78,15 +108,21 @@ final class WindowLog extends EntryLog {
 
     private final EntryBatch batch = WindowScratch.getCurrent().batch;
     private final KeyIndex keys;
-    private final Cursor addCursor = new Cursor(this);
-    private final Cursor releaseCursor = new Cursor(this);
+    private final @Nullable AggregateTable aggregates;
+    private final int valueBytes;
+    private final Cursor addCursor;
+    private final Cursor releaseCursor;
 
     /** The entries below this position cause no work until their slide ends. */
     private long settledPosition;
 
-    WindowLog(KeyIndex keys, MemoryAccount memory) {
+    WindowLog(KeyIndex keys, @Nullable AggregateTable aggregates, MemoryAccount memory) {
         super(memory);
         this.keys = keys;
+        this.aggregates = aggregates;
+        valueBytes = aggregates == null ? 0 : aggregates.getValueCount() * Long.BYTES;
+        addCursor = new Cursor(this);
+        releaseCursor = new Cursor(this);
     }
 
     /** The cursor that {@link SlidingWindow} keeps at the first entry that it has not counted. */
@@ -131,19 +167,28 @@ final class WindowLog extends EntryLog {
         return new Cursor(this);
     }
 
-    void appendEntry(long time, long increment, int address) {
-        Page page = reserveEntry(time, WIDE_ENTRY_BYTES);
+    /** Appends the entry with the index {@code index} of {@code entries}. */
+    void appendEntry(EntryBatch entries, int index) {
+        long time = entries.times[index];
+        long increment = entries.increments[index];
+        int address = entries.addresses[index];
+        Page page = reserveEntry(time, WIDE_ENTRY_BYTES + valueBytes);
         int offset = page.getLength();
         long timeDelta = time - page.baseTime;
         if (increment < INCREMENT_MASK && timeDelta >>> (Long.SIZE - TIME_SHIFT) == 0) {
             Bytes.putLong(page.array, offset, timeDelta << TIME_SHIFT | increment << Integer.SIZE | address);
-            commitEntry(time, offset + Long.BYTES);
+            offset += Long.BYTES;
         } else {
             Bytes.putLong(page.array, offset, WIDE_ENTRY_FLAGS | address);
             Bytes.putLong(page.array, offset + Long.BYTES, time);
             Bytes.putLong(page.array, offset + 2 * Long.BYTES, increment);
-            commitEntry(time, offset + WIDE_ENTRY_BYTES);
+            offset += WIDE_ENTRY_BYTES;
         }
+        for (int valueOffset = 0; valueOffset < valueBytes; valueOffset += Long.BYTES) {
+            Bytes.putLong(
+                    page.array, offset + valueOffset, entries.values[(index * valueBytes + valueOffset) / Long.BYTES]);
+        }
+        commitEntry(time, offset + valueBytes);
     }
 
     /**
@@ -152,7 +197,14 @@ final class WindowLog extends EntryLog {
     private void releaseRecords(long endPosition) {
         while (releaseCursor.getPosition() < endPosition) {
             int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, batch.addresses);
-            releaseCursor.skipEntries(addressCount);
+            if (aggregates == null) {
+                releaseCursor.skipEntries(addressCount);
+            } else {
+                for (int index = 0; index < addressCount; index++, releaseCursor.moveToNext()) {
+                    aggregates.releaseValues(releaseCursor.readValues(), 0);
+                }
+                aggregates.finishRelease();
+            }
             keys.releaseRecords(batch, addressCount);
         }
     }

@@ -18,14 +18,20 @@ import org.jspecify.annotations.Nullable;
 final class WindowOperator implements StageOperator {
     private final ReleasedRecords released = new ReleasedRecords();
     private final ChangelogWriter changelogWriter = new ChangelogWriter();
-    private final CountCombiner combiner = new CountCombiner((time, increment, keyHash, key, keyOffset, keyLength) ->
-            changelogWriter.appendEntry(time, increment, key, keyOffset, keyLength));
+    private final CountCombiner combiner;
+    private final boolean combines;
     private final Slide slide;
 
     /** One for each key group, since only some of them have a hot key. */
     private final CombiningSampler[] samplers;
 
     WindowOperator(JobSpec.Window window, int keyGroupCount) {
+        TupleLayout tuples = new TupleLayout(window.rules());
+        combines = tuples.canMerge();
+        combiner = new CountCombiner(
+                tuples,
+                (time, increment, keyHash, key, keyOffset, keyLength) ->
+                        changelogWriter.appendEntry(time, increment, key, keyOffset, keyLength));
         slide = new Slide(window.slideMs());
         samplers = new CombiningSampler[keyGroupCount];
         Arrays.setAll(samplers, keyGroup -> new CombiningSampler());
@@ -50,7 +56,7 @@ final class WindowOperator implements StageOperator {
             long increment = Bytes.getVarint(array, incrementOffset);
             int keyOffset = incrementOffset + Bytes.getVarintSize(increment);
             int keyLength = released.getEndOffset(index) - keyOffset;
-            if (sampler.takeBypass()) {
+            if (!combines || sampler.takeBypass()) {
                 changelogWriter.appendEntry(time, increment, array, keyOffset, keyLength);
             } else if (sampler.countSample(combiner.addIncrement(
                     slide.findSummingStart(time), time, increment, array, keyOffset, keyLength))) {

@@ -8,10 +8,12 @@ import dev.gangway.protocol.job.JobSpec;
 /**
  * Routes events to the key groups of one window stage. Combining keeps a hot key from overloading its owner.
  *
- * <p>The shuffle record is the effective time (long), the {@link Increments} value (varint) and the key.
+ * <p>The shuffle record is the effective time (long), the {@link Increments} value (varint), and the key or its
+ * {@link TupleLayout tuple}.
  */
 final class WindowRouter {
     static final int INCREMENT_OFFSET = Long.BYTES;
+    private static final int MAX_HEADER_BYTES = INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES;
 
     private final RecordRouter router;
     private final boolean combine;
@@ -19,13 +21,17 @@ final class WindowRouter {
     private final int keyGroupCount;
     private final long largestSizeMs;
     private final Slide slide;
-    private final CountCombiner combiner = new CountCombiner(this::routeIncrement);
+    private final CountCombiner combiner;
+    private final boolean hasTuples;
     private final CombiningSampler sampler = new CombiningSampler();
-    private final byte[] record = new byte[INCREMENT_OFFSET + Bytes.MAX_VARINT_BYTES + Key.MAX_ENCODED_BYTES];
+    private byte[] record = new byte[MAX_HEADER_BYTES + Key.MAX_ENCODED_BYTES];
 
     WindowRouter(JobSpec job, JobSpec.Window window, RecordRouter router, boolean combine) {
         this.router = router;
-        this.combine = combine;
+        TupleLayout tuples = new TupleLayout(window.rules());
+        this.combine = combine && tuples.canMerge();
+        hasTuples = tuples.hasTuples();
+        combiner = new CountCombiner(tuples, this::routeIncrement);
         stageId = window.stageId();
         keyGroupCount = job.maxParallelism();
         largestSizeMs = window.findLargestSizeMs();
@@ -44,7 +50,7 @@ final class WindowRouter {
             increment = Increments.encodeLate(effectiveTime - eventSlideStart);
         }
         if (!combine || sampler.takeBypass()) {
-            long keyHash = Key.computeHash(key, keyOffset, keyLength);
+            long keyHash = hasTuples ? 0 : Key.computeHash(key, keyOffset, keyLength);
             routeIncrement(effectiveTime, increment, keyHash, key, keyOffset, keyLength);
         } else {
             long intervalStart = slide.findSummingStart(effectiveTime);
@@ -62,7 +68,15 @@ final class WindowRouter {
         sampler.startSample();
     }
 
+    /** {@code keyHash} is ignored for a tuple. */
     private void routeIncrement(long time, long increment, long keyHash, byte[] key, int keyOffset, int keyLength) {
+        if (hasTuples) {
+            int innerOffset = keyOffset + Key.TUPLE_HEADER_BYTES;
+            keyHash = Key.computeHash(key, innerOffset, Key.getEncodedLength(key, innerOffset));
+            if (record.length < MAX_HEADER_BYTES + keyLength) {
+                record = new byte[MAX_HEADER_BYTES + 2 * keyLength];
+            }
+        }
         Bytes.putLong(record, 0, time);
         int keyStart = Bytes.putVarint(record, INCREMENT_OFFSET, increment);
         Bytes.copyPadded(key, keyOffset, record, keyStart, keyLength);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,13 +48,28 @@ final class ContractModel {
 
     /** Each row as "key reason partition offset watermark". */
     List<String> listExceptions() {
-        return Stream.concat(
-                        events.stream().filter(Event::malformed),
-                        canonicalCopies.stream().filter(Event::isLate))
-                .map(event -> (event.malformed() || job.deduplicate() == null ? null : event.id()) + " "
-                        + (event.malformed() ? "malformed " : "late ") + event.partition() + " " + event.offset() + " "
-                        + event.effectiveTime())
+        return Stream.of(
+                        events.stream().filter(Event::malformed).map(event -> formatException(event, "malformed")),
+                        canonicalCopies.stream().filter(Event::isLate).map(event -> formatException(event, "late")),
+                        formatProblems(RuleModel::lacksKey, "missing_key"),
+                        formatProblems(RuleModel::hasInvalidValue, "invalid_value"))
+                .flatMap(rows -> rows)
                 .toList();
+    }
+
+    private Stream<String> formatProblems(BiPredicate<JobSpec.Window, Event> hasProblem, String reason) {
+        return canonicalCopies.stream()
+                .filter(event -> job.windows().stream().anyMatch(window -> hasProblem.test(window, event)))
+                .map(event -> formatException(event, reason));
+    }
+
+    private String formatException(Event event, String reason) {
+        return (event.malformed() || job.deduplicate() == null ? null : event.id()) + " " + reason + " "
+                + event.partition() + " " + event.offset() + " " + event.effectiveTime();
+    }
+
+    List<String> listRuleRows(JobSpec.Window window, long historyStart) {
+        return RuleModel.listRows(window, canonicalCopies, historyStart);
     }
 
     /** For each key with rows, its rows as window_end and counts, in increasing window_end. */
@@ -75,7 +91,7 @@ final class ContractModel {
         return rows;
     }
 
-    private static Set<Long> findWindowEnds(JobSpec.Window window, List<Event> copies) {
+    static Set<Long> findWindowEnds(JobSpec.Window window, List<Event> copies) {
         Set<Long> windowEnds = new TreeSet<>();
         for (Event copy : copies) {
             long windowEnd = (Math.floorDiv(copy.effectiveTime(), window.slideMs()) + 1) * window.slideMs();
@@ -89,7 +105,7 @@ final class ContractModel {
         return windowEnds;
     }
 
-    private static boolean isCounted(Event copy, long windowEnd, long sizeMs) {
+    static boolean isCounted(Event copy, long windowEnd, long sizeMs) {
         return copy.eventTime() >= windowEnd - sizeMs
                 && copy.eventTime() < windowEnd
                 && copy.effectiveTime() < windowEnd;

@@ -1,5 +1,7 @@
 package dev.gangway.operators.pipeline;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,19 @@ class ContractPropertiesTest {
     @Property(tries = 8, seed = "2", shrinking = ShrinkingMode.OFF)
     void matchesModelWithLargeTables(@ForAll Random random) {
         verifyWorkload(Workload.generateWorkload(random, 30_000, 20_000, 5000), random);
+    }
+
+    @Property(tries = 600, seed = "3", shrinking = ShrinkingMode.OFF)
+    void rulesMatchModelWithFewKeys(@ForAll Random random) {
+        verifyWorkload(
+                Workload.generateWorkload(random, 1 + random.nextInt(300), 12, 40)
+                        .addRules(random),
+                random);
+    }
+
+    @Property(tries = 6, seed = "4", shrinking = ShrinkingMode.OFF)
+    void rulesMatchModelWithLargeTables(@ForAll Random random) {
+        verifyWorkload(Workload.generateWorkload(random, 15_000, 10_000, 5000).addRules(random), random);
     }
 
     private static void verifyWorkload(Workload workload, Random random) {
@@ -54,6 +69,11 @@ class ContractPropertiesTest {
         }
         pipeline.completeBarrier(Watermarks.MAX);
         pipeline.assertResults(events);
+        for (WindowKeyGroups stage : pipeline.windowStages) {
+            assertThat(stage.groups)
+                    .allSatisfy(group ->
+                            assertThat(group.getMemory().getUsedBytes()).isZero());
+        }
     }
 
     private static void runBarrier(Pipeline pipeline, long watermark, int maxBarrierEvents, Random random) {

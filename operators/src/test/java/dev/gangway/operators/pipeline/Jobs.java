@@ -20,7 +20,7 @@ public final class Jobs {
 
     public static JobSpec.Window createWindow(int stageId, JobSpec.Emit emit, long slideMs, Long... sizesMs) {
         List<String> countFields = IntStream.range(0, sizesMs.length)
-                .mapToObj(index -> "c" + index)
+                .mapToObj(index -> "count_" + index)
                 .toList();
         return new JobSpec.Window(stageId, "key", List.of(sizesMs), countFields, slideMs, emit, "counts" + stageId);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.job.WindowRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -74,6 +75,33 @@ class OperatorLimitsTest {
                 .isEqualTo(20_000);
         assertThat(pipeline.windowStages.get(0).listRowsByKey().get("hot"))
                 .containsExactly(List.of(START_TIME + 100, 10_000L), List.of(START_TIME + 200, 20_000L));
+    }
+
+    @Test
+    void hotKeyWithAggregatesIsRoutedOncePerStepAndDistinctValue() {
+        List<WindowRules.Aggregate> aggregates = List.of(
+                new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "region", null, null),
+                new WindowRules.Aggregate("max", WindowRules.Function.MAX, "payment.amount", 2, null),
+                new WindowRules.Aggregate("regions", WindowRules.Function.COUNT_DISTINCT, "region", null, null));
+        Pipeline pipeline = new Pipeline(Jobs.createJob(
+                1,
+                1000,
+                Jobs.createWindow(1, ON_EVENT, 100, 1000L)
+                        .replaceRules(new WindowRules(List.of(), null, aggregates, null, List.of()))));
+        List<Event> events = new ArrayList<>();
+        for (int index = 0; index < 20_000; index++) {
+            long time = START_TIME + index % 200;
+            events.add(new Event(generateId(), "hot", time, time, 0, index, false));
+        }
+        events.forEach(pipeline::sendEvent);
+        pipeline.completeBarrier(START_TIME + 200);
+
+        assertThat(pipeline.executor.getRecordCount(1)).isEqualTo(2 * 200 / Watermarks.STEP_MS);
+        assertThat(pipeline.windowStages.get(0).listRuleRows())
+                .last()
+                .asString()
+                .endsWith("\"count_0\":20000,\"sum_0\":%d,\"max_0\":92233720368547758.07,\"regions_0\":2}"
+                        .formatted(events.stream().mapToInt(Event::getRegion).sum()));
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.EventDecoder;
 import dev.gangway.operators.format.ExceptionRows;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.plan.LocalExecutor;
@@ -32,7 +33,7 @@ final class Pipeline implements LocalExecutor.Storage {
     private final JobSpec job;
     private final boolean combine;
     private final long historyStart;
-    private final DecodedEvent decoded;
+    private final EventDecoder decoder;
     private final JobPlan plan;
     private long watermark = Watermarks.MIN;
     private long committedWatermark = Watermarks.MIN;
@@ -45,7 +46,7 @@ final class Pipeline implements LocalExecutor.Storage {
         this.job = job;
         this.combine = combine;
         this.historyStart = historyStart;
-        decoded = new DecodedEvent(job.windows().size());
+        decoder = EventDecoder.createDecoder(job);
         plan = JobPlan.compileJob(job);
         deduplicateGroups = new KeyGroupState[job.deduplicate() == null ? 0 : job.maxParallelism()];
         Arrays.setAll(deduplicateGroups, this::createDeduplicateGroup);
@@ -95,10 +96,9 @@ final class Pipeline implements LocalExecutor.Storage {
             executor.getSourceEdges().onException(null, event.effectiveTime(), event.partition(), event.offset(), row);
             return;
         }
-        decoded.getId().setString(event.id());
-        for (int windowIndex = 0; windowIndex < windowStages.size(); windowIndex++) {
-            decoded.getWindowKey(windowIndex).setString(event.key());
-        }
+        byte[] json = event.formatJson().getBytes(UTF_8);
+        DecodedEvent decoded = decoder.decodeValue(json, 0, json.length);
+        decoded.setWatermark(event.effectiveTime());
         decoded.setEventTimeMs(event.eventTime());
         byte[] value = event.formatValue().getBytes(UTF_8);
         decoded.setValue(value, 0, value.length);
@@ -168,7 +168,14 @@ final class Pipeline implements LocalExecutor.Storage {
                 .isEqualTo(model.listExceptions().stream().sorted().toList());
         assertIncreasingTimestamps(idChangelog);
         for (WindowKeyGroups stage : windowStages) {
-            assertThat(stage.listRowsByKey()).isEqualTo(model.listCountRows(stage.window, historyStart));
+            if (stage.window.hasRules()) {
+                assertThat(stage.listRuleRows())
+                        .isEqualTo(model.listRuleRows(stage.window, historyStart).stream()
+                                .sorted()
+                                .toList());
+            } else {
+                assertThat(stage.listRowsByKey()).isEqualTo(model.listCountRows(stage.window, historyStart));
+            }
             assertIncreasingTimestamps(stage.changelog);
         }
     }

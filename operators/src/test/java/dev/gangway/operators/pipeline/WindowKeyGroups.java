@@ -10,6 +10,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,19 @@ final class WindowKeyGroups {
             rowsByKey.computeIfAbsent(row.key(), unused -> new ArrayList<>()).add(fields);
         }
         return rowsByKey;
+    }
+
+    /** Sorted, in the form of {@link RuleModel#listRows}. Asserts that each key's rows were written in order. */
+    List<String> listRuleRows() {
+        Map<String, Long> lastWindowEnds = new HashMap<>();
+        List<String> texts = new ArrayList<>();
+        for (RecordedTopic.Row row : rows.listRows()) {
+            long windowEnd = row.parseValue().get("window_end").asLong();
+            assertThat(lastWindowEnds.merge(row.key(), windowEnd, Math::max)).isEqualTo(windowEnd);
+            texts.add(row.key() + " " + row.value().substring(row.value().indexOf("\"window_end\"")));
+        }
+        Collections.sort(texts);
+        return texts;
     }
 
     private void promoteStandby(int keyGroup, long committedWatermark) {

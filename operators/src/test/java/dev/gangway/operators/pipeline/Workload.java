@@ -46,6 +46,13 @@ record Workload(JobSpec job, List<Event> events) {
         return new Workload(job, events);
     }
 
+    Workload addRules(Random random) {
+        List<JobSpec.Window> windows = job.windows().stream()
+                .map(window -> RuleModel.addRules(window, random))
+                .toList();
+        return new Workload(job.replaceStages(job.name(), job.deduplicate(), windows), events);
+    }
+
     private static JobSpec.Window generateWindow(Random random, int stageId, int maxSlidesPerWindow) {
         long slideMs = SLIDES_MS[random.nextInt(SLIDES_MS.length)];
         boolean everyWindow = random.nextInt(3) == 0;

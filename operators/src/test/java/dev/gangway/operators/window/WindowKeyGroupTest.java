@@ -72,7 +72,7 @@ class WindowKeyGroupTest {
                     (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
             group.releaseUndoHistory(time + 1);
         }
-        assertThat(rows).contains("\"window_end\":2000,\"c0\":" + 2000 * eventsPerMs + "}");
+        assertThat(rows).contains("\"window_end\":2000,\"count_0\":" + 2000 * eventsPerMs + "}");
         return group.getMemory().getUsedBytes();
     }
 
@@ -91,6 +91,6 @@ class WindowKeyGroupTest {
         StringBuilder rows = new StringBuilder();
         group.emitRows(
                 20, 100, (keyGroup, batch, offset, length) -> rows.append(new String(batch, offset, length, UTF_8)));
-        assertThat(rows).contains("{\"key\":7,\"window_end\":20,\"c0\":3000000000,\"c1\":6000000000}");
+        assertThat(rows).contains("{\"key\":7,\"window_end\":20,\"count_0\":3000000000,\"count_1\":6000000000}");
     }
 }

@@ -45,6 +45,19 @@ public final class AvroSchemas {
         return branches.size() == 1 ? branches.get(0) : schema;
     }
 
+    /** The type of a field without its null branch, or null if there is none. Dots separate the names of nested records. */
+    public static @Nullable Schema findFieldType(Schema record, String path) {
+        Schema type = record;
+        for (String name : path.split("\\.", -1)) {
+            Schema.Field field = type.getType() == Schema.Type.RECORD ? type.getField(name) : null;
+            if (field == null) {
+                return null;
+            }
+            type = removeNullBranch(field.schema());
+        }
+        return type;
+    }
+
     static boolean isKeyType(Schema schema) {
         return switch (schema.getType()) {
             case INT, LONG, STRING, BYTES, ENUM -> true;

@@ -214,18 +214,30 @@ public final class JobFileParser {
         List<JobSpec.Window> windows = new ArrayList<>();
         for (YamlField element : field.readList()) {
             Section stage = element.readSection(
-                    "key", "sizes", "slide", "emit", "output", OUTPUT_RETENTION, OUTPUT_RETENTION_BYTES);
+                    "key",
+                    "sizes",
+                    "slide",
+                    "emit",
+                    "where",
+                    "aggregates",
+                    "having",
+                    "include",
+                    "output",
+                    OUTPUT_RETENTION,
+                    OUTPUT_RETENTION_BYTES);
+            List<String> keyFields = stage.requireField("key").readTexts();
             List<YamlField> sizes = stage.requireField("sizes").readList();
             windows.add(new JobSpec.Window(
                     windows.size() + 1,
-                    stage.requireField("key").readText(),
+                    keyFields.get(0),
                     sizes.stream().map(YamlField::readDurationMs).toList(),
                     sizes.stream()
                             .map(size -> "count_" + size.readText().replace(" ", ""))
                             .toList(),
                     stage.requireField("slide").readDurationMs(),
                     stage.readEnum("emit", JobSpec.Emit.ON_EVENT),
-                    readOutput(stage, retentions)));
+                    readOutput(stage, retentions),
+                    WindowRulesParser.readRules(stage, List.copyOf(keyFields.subList(1, keyFields.size())))));
         }
         return List.copyOf(windows);
     }

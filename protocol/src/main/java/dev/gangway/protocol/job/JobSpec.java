@@ -4,6 +4,7 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,19 @@ public record JobSpec(
     /** The source stage plus the keyed stages. Each copy takes {@code parallelism} slots for each. */
     public int countStages() {
         return 1 + (deduplicate == null ? 0 : 1) + windows.size();
+    }
+
+    /** The distinct input fields that the job reads. The deduplication key comes first. */
+    public List<String> listInputFields() {
+        return Stream.of(
+                        Stream.ofNullable(deduplicate).map(Deduplicate::keyField),
+                        windows.stream().flatMap(window -> window.listKeyFields().stream()),
+                        Stream.ofNullable(source.eventTimeField()),
+                        windows.stream().flatMap(window -> window.rules().streamDistinctFields()),
+                        windows.stream().flatMap(window -> window.rules().streamValueFields()))
+                .flatMap(fields -> fields)
+                .distinct()
+                .toList();
     }
 
     /** How much input before a time can affect the rows from that time on. */
@@ -244,6 +258,7 @@ public record JobSpec(
      * One window stage.
      *
      * @param stageId from 1, in file order at submission; an update keeps the ids of the stages that remain
+     * @param keyField the key, or the first field of a composite key
      * @param sizesMs in file order, which is the order of the count fields
      * @param countFields the output field name of each size, such as {@code count_10s}
      */
@@ -254,7 +269,43 @@ public record JobSpec(
             List<String> countFields,
             long slideMs,
             Emit emit,
-            String outputTopic) {
+            String outputTopic,
+            WindowRules rules) {
+        /** A client of an earlier release sends no rules. */
+        public Window {
+            rules = Objects.requireNonNullElse(rules, WindowRules.NONE);
+        }
+
+        /** A stage that only counts. */
+        public Window(
+                int stageId,
+                String keyField,
+                List<Long> sizesMs,
+                List<String> countFields,
+                long slideMs,
+                Emit emit,
+                String outputTopic) {
+            this(stageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic, WindowRules.NONE);
+        }
+
+        public boolean hasRules() {
+            return !rules.equals(WindowRules.NONE);
+        }
+
+        public List<String> listKeyFields() {
+            return Stream.concat(Stream.of(keyField), rules.extraKeyFields().stream())
+                    .toList();
+        }
+
+        /** The key's fields, for messages. */
+        public String describeKey() {
+            return String.join(", ", listKeyFields());
+        }
+
+        public Window replaceRules(WindowRules newRules) {
+            return new Window(stageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic, newRules);
+        }
+
         public long findLargestSizeMs() {
             return Collections.max(sizesMs);
         }
@@ -275,7 +326,7 @@ public record JobSpec(
         }
 
         public Window replaceStageId(int newStageId) {
-            return new Window(newStageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic);
+            return new Window(newStageId, keyField, sizesMs, countFields, slideMs, emit, outputTopic, rules);
         }
     }
 }

@@ -65,6 +65,7 @@ public final class JobSpecValidator {
         for (int index = 0; index < windows.size(); index++) {
             String path = "windows[" + index + "]";
             checkWindow(path, requireValue(windows.get(index), path));
+            new WindowRulesValidator(this).checkRules(path, job, windows.get(index));
         }
         checkTopic("exceptions.output", job.exceptionsTopic());
     }
@@ -146,13 +147,9 @@ public final class JobSpecValidator {
                     "duplicate size");
             checkRule(COUNT_FIELD.matcher(countField).matches(), sizePath, "expected a name such as count_10s");
         }
-        checkRule(
-                !window.keyField().equals("window_end") && !countFields.contains(window.keyField()),
-                path + ".key",
-                "'" + window.keyField() + "' is the name of another field of the count rows");
     }
 
-    private void checkKeyField(String path, String fieldName) {
+    void checkKeyField(String path, String fieldName) {
         Schema keySchema = findFieldSchema(path, fieldName);
         checkRule(
                 keySchema == null || AvroSchemas.isKeyType(keySchema),
@@ -162,7 +159,8 @@ public final class JobSpecValidator {
     }
 
     /** The field's type without its null branch; null for JSON input, which has no schema. */
-    private @Nullable Schema findFieldSchema(String path, String fieldName) {
+    @Nullable
+    Schema findFieldSchema(String path, String fieldName) {
         checkRule(
                 !requireValue(fieldName, path).isEmpty() && fieldName.length() <= MAX_FIELD_NAME_LENGTH,
                 path,
@@ -170,15 +168,21 @@ public final class JobSpecValidator {
         if (schema == null) {
             return null;
         }
-        Schema.Field field = schema.getField(fieldName);
-        if (field == null) {
-            List<String> names =
-                    schema.getFields().stream().map(Schema.Field::name).toList();
-            throw new InvalidJobException(
+        Schema type = schema;
+        for (String name : fieldName.split("\\.", -1)) {
+            List<String> names = type.getType() == Schema.Type.RECORD
+                    ? type.getFields().stream().map(Schema.Field::name).toList()
+                    : List.of();
+            checkRule(
+                    names.contains(name),
                     path,
-                    "the schema has no field '" + fieldName + "'; " + NameSuggestions.suggestName(fieldName, names));
+                    "the schema has no field '" + fieldName + "'; "
+                            + (names.isEmpty()
+                                    ? "only a record has nested fields"
+                                    : NameSuggestions.suggestName(name, names)));
+            type = AvroSchemas.removeNullBranch(type.getField(name).schema());
         }
-        return AvroSchemas.removeNullBranch(field.schema());
+        return type;
     }
 
     private void checkTopic(String path, String topic) {
@@ -197,18 +201,18 @@ public final class JobSpecValidator {
                 "expected " + minMs + "ms to " + MAX_DURATION_DAYS + "d; found " + durationMs + "ms");
     }
 
-    private static void checkRange(String path, int value, int min, int max) {
+    static void checkRange(String path, int value, int min, int max) {
         checkRule(value >= min && value <= max, path, "expected " + min + " to " + max + "; found " + value);
     }
 
-    private static <T> T requireValue(@Nullable T value, String path) {
+    static <T> T requireValue(@Nullable T value, String path) {
         if (value == null) {
             throw new InvalidJobException(path, "missing");
         }
         return value;
     }
 
-    private static void checkRule(boolean satisfied, String path, String problem) {
+    static void checkRule(boolean satisfied, String path, String problem) {
         if (!satisfied) {
             throw new InvalidJobException(path, problem);
         }

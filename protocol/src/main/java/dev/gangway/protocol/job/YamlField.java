@@ -87,6 +87,16 @@ final class YamlField {
         return readScalar("a string");
     }
 
+    /** One string, or a list of at least one. */
+    List<String> readTexts() {
+        if (!(node instanceof SequenceNode sequence)) {
+            return List.of(readScalar("a string or a list"));
+        } else if (sequence.getValue().isEmpty()) {
+            throw createFailure("expected at least one entry");
+        }
+        return readList().stream().map(YamlField::readText).toList();
+    }
+
     int readInteger() {
         String expected = "a whole number below 1000000";
         String text = readScalar(expected);
@@ -111,7 +121,7 @@ final class YamlField {
         }
     }
 
-    private <E extends Enum<E>> E readEnum(Class<E> type) {
+    <E extends Enum<E>> E readEnum(Class<E> type) {
         List<String> names = Arrays.stream(type.getEnumConstants())
                 .map(constant -> constant.name().toLowerCase(Locale.ROOT))
                 .toList();

@@ -30,7 +30,7 @@ public final class MessageCodec<M> {
     /** Fits most messages; the buffer grows for the others. */
     private static final int INITIAL_MESSAGE_BYTES = 256;
 
-    /** Writes each record as an array, since field names would be most of a deployment or a topology. */
+    /** Writes each record without a {@link JsonFormat} as an array, since field names would be most of a deployment or a topology. */
     private static final ObjectMapper MAPPER = new CBORMapper()
             .setAnnotationIntrospector(new JacksonAnnotationIntrospector() {
                 private static final long serialVersionUID = 1L;
@@ -39,6 +39,7 @@ public final class MessageCodec<M> {
                 public JsonFormat.@Nullable Value findFormat(Annotated annotated) {
                     return annotated instanceof AnnotatedClass
                                     && annotated.getRawType().isRecord()
+                                    && !annotated.hasAnnotation(JsonFormat.class)
                             ? JsonFormat.Value.forShape(JsonFormat.Shape.ARRAY)
                             : super.findFormat(annotated);
                 }

@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.Rules;
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
@@ -19,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -50,7 +55,7 @@ public final class OutputCheck {
                 history,
                 job.exceptionsTopic(),
                 row -> 1
-                        + (isMissingKeyRow(row)
+                        + (namesFields(row)
                                 ? row.timestampMs()
                                 : RowTimes.parseException(row).path("watermark").asLong()));
         for (Job.Window window : job.windows()) {
@@ -86,7 +91,7 @@ public final class OutputCheck {
         for (LogRecord row : history.listRecords(job.exceptionsTopic())) {
             JsonNode exception = RowTimes.parseException(row);
             require(
-                    isMissingKeyRow(row)
+                    namesFields(row)
                             || !history.isPunctual(
                                     job.source().topic(),
                                     exception.path("partition").asInt(),
@@ -110,6 +115,12 @@ public final class OutputCheck {
             }
         }
         return remaining;
+    }
+
+    /** Whether an exception row is about the fields of a canonical copy, and not about its class. */
+    private boolean namesFields(LogRecord row) {
+        return isMissingKeyRow(row)
+                || RowTimes.parseException(row).path("reason").asText().equals("invalid_value");
     }
 
     /** Only the added stage, which the recount does not know, can lack its key. */
@@ -142,7 +153,7 @@ public final class OutputCheck {
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
                 .filter(row -> RowTimes.readTime(decoder, row) >= firstWindowEnd
                         || addedValues.contains(ByteBuffer.wrap(row.value())))
-                .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1)) % 2 == 0)
+                .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1).replaceAll("\\D", "")) % 2 == 0)
                 .toList();
         require(
                 sortValues(addedRows).equals(sortValues(expectedRows)),
@@ -231,8 +242,29 @@ public final class OutputCheck {
                                 window.countFields(),
                                 window.slideMs(),
                                 window.emit() == JobSpec.Emit.EVERY_WINDOW,
-                                window.outputTopic()))
+                                window.outputTopic(),
+                                convertRules(window.rules())))
                         .toList(),
                 spec.exceptionsTopic());
+    }
+
+    private static Rules convertRules(WindowRules rules) {
+        return new Rules(
+                rules.extraKeyFields(),
+                convertCondition(rules.where()),
+                rules.aggregates().stream()
+                        .map(aggregate -> new Rules.Aggregate(
+                                aggregate.name(),
+                                Rules.Operation.valueOf(aggregate.function().name()),
+                                Objects.requireNonNullElse(aggregate.field(), ""),
+                                Objects.requireNonNullElse(aggregate.scale(), 0),
+                                convertCondition(aggregate.where())))
+                        .toList(),
+                convertCondition(rules.having()),
+                rules.includedFields());
+    }
+
+    private static Condition convertCondition(@Nullable Expression expression) {
+        return Condition.parseSql(expression == null ? null : expression.formatSql());
     }
 }

@@ -8,6 +8,7 @@ import dev.gangway.simulation.scenario.JobShapes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,11 +30,22 @@ public final class EventSource {
     private final List<Event> recentEvents = new ArrayList<>();
     private long nextId;
     private boolean writesEvenKeys;
+    private boolean writesPayments;
 
     /** A record value. If it is {@code punctual}, only a failure can make it late. */
     public record Value(byte @Nullable [] bytes, boolean punctual) {}
 
-    private record Event(String id, long cardId, long merchantId, long timeMs) {}
+    private record Event(String id, long cardId, long merchantId, long timeMs) {
+        /** Some amounts are no number. */
+        String getAmount() {
+            int cents = Math.floorMod(id.hashCode() * 7919, 1000);
+            return cents % 37 == 0 ? "unknown" : BigDecimal.valueOf(cents, 2).toString();
+        }
+
+        boolean isDeclined() {
+            return id.hashCode() % 3 == 0;
+        }
+    }
 
     /** With {@code restampsCopies}, some copies of an id get a new event time. */
     public EventSource(RandomGenerator random, JobSpec.Format format, boolean restampsCopies) {
@@ -45,6 +57,12 @@ public final class EventSource {
     /** Adds the optional fields of {@link JobShapes#EVEN_KEY_PREFIX} to JSON values. Avro values always have them. */
     public EventSource enableEvenKeys() {
         writesEvenKeys = true;
+        return this;
+    }
+
+    /** Whether values have the optional field {@code payment}. */
+    public EventSource setWritesPayments(boolean enabled) {
+        writesPayments = enabled;
         return this;
     }
 
@@ -107,12 +125,19 @@ public final class EventSource {
         return writesEvenKeys && key % 2 == 0 ? ",\"" + field + "\":" + key : "";
     }
 
+    private String formatPayment(Event event) {
+        return writesPayments
+                ? ",\"payment\":{\"amount\":\"%s\",\"status\":\"%s\"}"
+                        .formatted(event.getAmount(), event.isDeclined() ? "declined" : "approved")
+                : "";
+    }
+
     private byte[] encodeEvent(Event event) {
         if (format == JobSpec.Format.JSON) {
             return ("{\"event_id\":\"" + event.id() + "\",\"card_id\":" + event.cardId() + ",\"merchant_id\":"
                             + event.merchantId() + ",\"event_time\":" + event.timeMs()
                             + formatEvenKey("even_card_id", event.cardId())
-                            + formatEvenKey("even_merchant_id", event.merchantId()) + "}")
+                            + formatEvenKey("even_merchant_id", event.merchantId()) + formatPayment(event) + "}")
                     .getBytes(StandardCharsets.UTF_8);
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -127,6 +152,11 @@ public final class EventSource {
                 if (key % 2 == 0) {
                     encoder.writeLong(key);
                 }
+            }
+            if (writesPayments) {
+                encoder.writeIndex(1);
+                encoder.writeString(event.getAmount());
+                encoder.writeEnum(event.isDeclined() ? 1 : 0);
             }
         } catch (IOException error) {
             throw new UncheckedIOException(error);

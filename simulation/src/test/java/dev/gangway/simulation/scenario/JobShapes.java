@@ -29,7 +29,10 @@ public final class JobShapes {
               {"name": "merchant_id", "type": "long"},
               {"name": "event_time", "type": "long"},
               {"name": "even_card_id", "type": ["null", "long"]},
-              {"name": "even_merchant_id", "type": ["null", "long"]}]}
+              {"name": "even_merchant_id", "type": ["null", "long"]},
+              {"name": "payment", "type": ["null", {"type": "record", "name": "Payment", "fields": [
+                {"name": "amount", "type": "string"},
+                {"name": "status", "type": {"type": "enum", "name": "Status", "symbols": ["approved", "declined"]}}]}]}]}
             """;
 
     private JobShapes() {}
@@ -102,7 +105,8 @@ public final class JobShapes {
                     first.countFields(),
                     first.slideMs(),
                     first.emit(),
-                    getAddedTopic(job)));
+                    getAddedTopic(job),
+                    first.rules()));
         }
         return new JobSpec(
                 job.name(),

@@ -36,6 +36,9 @@ public record Scenario(
 
     private static final int SMALL_RANGE_BYTES = 400;
 
+    /** Of this many consecutive seeds, one has rules in all window stages. */
+    private static final int RULES_SEED_PERIOD = 3;
+
     public static Scenario generateScenario(long seed, RandomGenerator random) {
         JobSpec.Format format = random.nextBoolean() ? JobSpec.Format.AVRO : JobSpec.Format.JSON;
         List<JobSpec> jobs =
@@ -45,6 +48,9 @@ public record Scenario(
             jobs.add(JobShapes.generateJob(random, "second", LIVE_TOPIC, format, JobSpec.Mode.LIVE));
         } else if (choosePercent(random, 25)) {
             jobs.add(JobShapes.generateJob(random, "backfill", HISTORY_TOPIC, format, JobSpec.Mode.BACKFILL));
+        }
+        if (Math.floorMod(seed, RULES_SEED_PERIOD) == 0) {
+            jobs.replaceAll(job -> RuleShapes.addRules(job, seed / RULES_SEED_PERIOD));
         }
         boolean failoverOnly = choosePercent(random, 10);
         // A later job starts at the earliest retained offset, which the recount knows only if nothing is deleted.
@@ -76,6 +82,10 @@ public record Scenario(
     public boolean hasDecidableCopies() {
         return jobs.stream()
                 .allMatch(job -> job.deduplicate() == null || job.deduplicate().outputTopic() != null);
+    }
+
+    public boolean hasRules() {
+        return jobs.stream().flatMap(job -> job.windows().stream()).anyMatch(JobSpec.Window::hasRules);
     }
 
     public boolean hasBackfill() {

@@ -27,22 +27,43 @@ final class AvroDecoder extends RecordDecoder {
     private static final Pattern UUID_TEXT = Pattern.compile(
             "(?:urn:uuid:|\\{)?(\\p{XDigit}{8})" + "-?(\\p{XDigit}{4})".repeat(3) + "-?(\\p{XDigit}{12})}?");
 
-    private record Field(Schema schema, int keyIndex, int numberIndex, byte @Nullable [] defaultDatum) {}
+    /** {@code children} has the fields of a record if any of them is extracted, and {@code valueReader} is null unless the field has a value index. */
+    private record Field(
+            Schema schema,
+            int keyIndex,
+            int numberIndex,
+            int valueIndex,
+            @Nullable GenericDatumReader<Object> valueReader,
+            List<Field> children,
+            byte @Nullable [] defaultDatum) {}
 
     final Schema recordSchema;
     private final Field[] fields;
     private final byte[] buffer = new byte[MAX_KEY_BYTES];
 
-    AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames) {
-        super(keyNames, numberNames);
+    AvroDecoder(Schema schema, List<String> keyNames, List<String> numberNames, List<String> valueNames) {
+        super(keyNames, numberNames, valueNames);
         recordSchema = schema;
         fields = schema.getFields().stream()
-                .map(field -> new Field(
-                        field.schema(),
-                        keyFields.indexOf(field.name()),
-                        numberFields.indexOf(field.name()),
-                        encodeDefault(field)))
+                .map(field -> compileField(schema, field, field.name()))
                 .toArray(Field[]::new);
+    }
+
+    private Field compileField(Schema root, Schema.Field field, String path) {
+        List<Field> children = listFields().stream().anyMatch(name -> name.startsWith(path + "."))
+                ? Decoders.findFieldType(root, path).getFields().stream()
+                        .map(child -> compileField(root, child, path + "." + child.name()))
+                        .toList()
+                : List.of();
+        int valueIndex = valueFields.indexOf(path);
+        return new Field(
+                field.schema(),
+                keyFields.indexOf(path),
+                numberFields.indexOf(path),
+                valueIndex,
+                valueIndex < 0 ? null : new GenericDatumReader<>(field.schema()),
+                children,
+                numberFields.stream().anyMatch(name -> name.startsWith(path + ".")) ? null : encodeDefault(field));
     }
 
     /** The datum that replaces a field after the end of a value, or null if the field is required. */
@@ -67,17 +88,44 @@ final class AvroDecoder extends RecordDecoder {
     boolean readFields(byte[] value) throws IOException {
         // A reused decoder is in the old generation, where each of its reference updates costs a write barrier.
         BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(value, null);
+        byte[] source = value;
         for (Field field : fields) {
             if (field.defaultDatum() != null && field.numberIndex() < 0 && decoder.isEnd()) {
-                decoder = DecoderFactory.get().binaryDecoder(field.defaultDatum(), null);
+                source = field.defaultDatum();
+                decoder = DecoderFactory.get().binaryDecoder(source, null);
             }
-            if (field.keyIndex() < 0 && field.numberIndex() < 0) {
-                GenericDatumReader.skip(field.schema(), decoder);
-            } else {
-                readField(decoder, field, field.schema());
-            }
+            readDatum(decoder, source, field);
         }
         return decoder.isEnd();
+    }
+
+    /** {@code decoder} reads {@code source}. */
+    private void readDatum(BinaryDecoder decoder, byte[] source, Field field) throws IOException {
+        int remainingBytes =
+                field.valueReader() == null ? 0 : decoder.inputStream().available();
+        if (!field.children().isEmpty()) {
+            if (!field.schema().isUnion()
+                    || !field.schema().getTypes().get(decoder.readIndex()).isNullable()) {
+                for (Field child : field.children()) {
+                    readDatum(decoder, source, child);
+                }
+            }
+        } else if (field.keyIndex() < 0 && field.numberIndex() < 0) {
+            GenericDatumReader.skip(field.schema(), decoder);
+        } else {
+            readField(decoder, field, field.schema());
+        }
+        if (field.valueReader() != null) {
+            Object datum = field.valueReader()
+                    .read(
+                            null,
+                            DecoderFactory.get()
+                                    .binaryDecoder(source, source.length - remainingBytes, remainingBytes, null));
+            Schema type = field.schema().isUnion()
+                    ? field.schema().getTypes().get(GenericData.get().resolveUnion(field.schema(), datum))
+                    : field.schema();
+            values[field.valueIndex()] = Scalars.convertAvro(datum, type);
+        }
     }
 
     private void readField(BinaryDecoder decoder, Field field, Schema schema) throws IOException {

@@ -6,14 +6,22 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Reads one JSON object per value with Jackson's streaming parser. */
 final class JsonDecoder extends RecordDecoder {
     private final JsonFactory factory = new JsonFactory();
 
-    JsonDecoder(List<String> keyNames, List<String> numberNames) {
-        super(keyNames, numberNames);
+    private final List<String> nestedFields;
+
+    /** The fields with dots that the current value has as top-level members, which take precedence. */
+    private final Set<String> topLevelNames = new HashSet<>();
+
+    JsonDecoder(List<String> keyNames, List<String> numberNames, List<String> valueNames) {
+        super(keyNames, numberNames, valueNames);
+        nestedFields = listFields().stream().filter(name -> name.contains(".")).toList();
     }
 
     @Override
@@ -23,15 +31,57 @@ final class JsonDecoder extends RecordDecoder {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 return false;
             }
-            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-                JsonToken token = parser.nextToken();
-                if (token == JsonToken.VALUE_NUMBER_INT || token == JsonToken.VALUE_STRING) {
-                    readScalar(parser, keyFields.indexOf(name), numberFields.indexOf(name));
-                } else {
-                    parser.skipChildren();
-                }
-            }
+            topLevelNames.clear();
+            readMembers(parser, "");
             return parser.nextToken() == null;
+        }
+    }
+
+    private void readMembers(JsonParser parser, String prefix) throws IOException {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            JsonToken token = parser.nextToken();
+            String path = prefix.isEmpty() ? name : prefix + name;
+            boolean hasDots = !nestedFields.isEmpty() && name.contains(".");
+            if (hasDots && prefix.isEmpty()) {
+                topLevelNames.add(name);
+                clearField(name);
+            }
+            boolean hasChildren = !hasDots && clearChildren(path);
+            if (prefix.isEmpty() || !(hasDots || topLevelNames.contains(path))) {
+                readMember(parser, token, path);
+            }
+            if (hasChildren && token == JsonToken.START_OBJECT) {
+                readMembers(parser, path + ".");
+            } else {
+                parser.skipChildren();
+            }
+        }
+    }
+
+    /** Of two members with one name, the last counts. Returns whether any field is nested in {@code path}. */
+    private boolean clearChildren(String path) {
+        boolean hasChildren = false;
+        for (String field : nestedFields) {
+            if (field.startsWith(path + ".") && !topLevelNames.contains(field)) {
+                clearField(field);
+                hasChildren = true;
+            }
+        }
+        return hasChildren;
+    }
+
+    private void readMember(JsonParser parser, JsonToken token, String path) throws IOException {
+        if (token == JsonToken.VALUE_NUMBER_INT || token == JsonToken.VALUE_STRING) {
+            readScalar(parser, keyFields.indexOf(path), numberFields.indexOf(path));
+        }
+        int valueIndex = valueFields.indexOf(path);
+        if (valueIndex >= 0) {
+            values[valueIndex] = switch (token) {
+                case VALUE_NULL -> null;
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Scalars.convertNumberText(parser.getText(), null);
+                case VALUE_STRING, VALUE_TRUE, VALUE_FALSE -> parser.getText();
+                default -> new Scalars.Opaque(null);
+            };
         }
     }
 

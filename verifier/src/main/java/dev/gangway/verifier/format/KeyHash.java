@@ -10,6 +10,8 @@ public final class KeyHash {
     private static final long HIGH_SEED = 0x243F6A8885A308D3L;
     private static final long LOW_SEED = 0x13198A2E03707344L;
     private static final int MAX_DECIMAL_LENGTH = 20;
+    private static final int UUID_BYTES = 16;
+    private static final int MAX_SHORT_TEXT_BYTES = 223;
     private static final Pattern UUID_TEXT = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Pattern HEX_TEXT = Pattern.compile("(?![0-9a-f]{32}$)(?:[0-9a-f]{2})*+");
 
@@ -17,6 +19,7 @@ public final class KeyHash {
     private long low;
     private boolean isPresent;
     private boolean isEmpty;
+    private int partBytes;
 
     public long getHigh() {
         return high;
@@ -24,6 +27,11 @@ public final class KeyHash {
 
     public long getLow() {
         return low;
+    }
+
+    /** What the key counts against the size limit of a composite key. */
+    public int getPartBytes() {
+        return partBytes;
     }
 
     public boolean isPresent() {
@@ -63,6 +71,7 @@ public final class KeyHash {
     void setInteger(long value) {
         high = Hashes.mixBits(value + HIGH_SEED);
         low = Hashes.mixBits(value + LOW_SEED);
+        partBytes = 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros((value << 1) ^ (value >> 63))) / Byte.SIZE;
         isEmpty = false;
         isPresent = true;
     }
@@ -70,6 +79,7 @@ public final class KeyHash {
     void setBytes(byte[] bytes, int length) {
         high = Hashes.hashBytes(bytes, length, HIGH_SEED);
         low = Hashes.hashBytes(bytes, length, LOW_SEED);
+        partBytes = length + (length == 0 || length == UUID_BYTES ? 1 : 2);
         isEmpty = length == 0;
         isPresent = true;
     }
@@ -77,7 +87,19 @@ public final class KeyHash {
     void setText(byte[] text, int length) {
         if (!trySetDecimal(text, length)) {
             setBytes(text, length);
+            partBytes = isUuid(text, length) ? 1 + UUID_BYTES : length + (length > MAX_SHORT_TEXT_BYTES ? 2 : 1);
         }
+    }
+
+    private static boolean isUuid(byte[] text, int length) {
+        boolean matches = length == 2 * UUID_BYTES + 4;
+        for (int index = 0; matches && index < length; index++) {
+            byte next = text[index];
+            matches = (index == 8 || index == 13 || index == 18 || index == 23)
+                    ? next == '-'
+                    : (next >= '0' && next <= '9') || (next >= 'a' && next <= 'f');
+        }
+        return matches;
     }
 
     /** Accepts exactly the texts that {@link Long#toString(long)} returns. */

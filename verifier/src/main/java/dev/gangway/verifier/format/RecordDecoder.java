@@ -8,22 +8,28 @@ import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.jspecify.annotations.Nullable;
 
-/** Extracts named key fields and number fields (times and counts) from record values. One instance per thread. */
+/** Extracts named key fields, number fields (times and counts) and {@link Scalars} from record values. Dots in a name
+ * separate nested fields. One instance per thread. */
 public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
     static final int MAX_KEY_BYTES = 256;
 
     final List<String> keyFields;
     final List<String> numberFields;
+    final List<String> valueFields;
     final KeyHash[] keys;
+    final @Nullable Object[] values;
     private final long[] numbers;
     private final boolean[] hasNumber;
     private boolean isWellFormed;
     private @Nullable SchemaResolver resolver;
 
-    RecordDecoder(List<String> keyFields, List<String> numberFields) {
+    RecordDecoder(List<String> keyFields, List<String> numberFields, List<String> valueFields) {
+        this.valueFields = valueFields.stream().distinct().toList();
+        values = new Object[this.valueFields.size()];
         this.keyFields = keyFields.stream().distinct().toList();
         this.numberFields = numberFields;
         keys = this.keyFields.stream().map(field -> new KeyHash()).toArray(KeyHash[]::new);
@@ -45,6 +51,7 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
             key.clear();
         }
         Arrays.fill(hasNumber, false);
+        Arrays.fill(values, null);
         try {
             isWellFormed = value != null && readFields(resolver == null ? value : resolver.resolveValue(value));
         } catch (IOException | AvroRuntimeException | IndexOutOfBoundsException | UnsupportedOperationException e) {
@@ -79,6 +86,32 @@ public abstract sealed class RecordDecoder permits AvroDecoder, JsonDecoder {
     /** Returns the hash that every {@link #decodeValue} call overwrites. */
     public final KeyHash getKey(String field) {
         return keys[keyFields.indexOf(field)];
+    }
+
+    /** Returns null if the field is null or absent, or is none of the value fields. */
+    public final @Nullable Object getValue(String field) {
+        int index = valueFields.indexOf(field);
+        return index < 0 ? null : values[index];
+    }
+
+    /** The names of all fields that this decoder extracts. */
+    final List<String> listFields() {
+        return Stream.of(keyFields, numberFields, valueFields)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Makes {@code field} absent. */
+    final void clearField(String field) {
+        if (keyFields.contains(field)) {
+            getKey(field).clear();
+        }
+        if (numberFields.contains(field)) {
+            hasNumber[numberFields.indexOf(field)] = false;
+        }
+        if (valueFields.contains(field)) {
+            values[valueFields.indexOf(field)] = null;
+        }
     }
 
     public final long getNumber(int numberIndex) {

@@ -72,7 +72,33 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
             List<String> countFields,
             long slideMs,
             boolean emitsEveryWindow,
-            String outputTopic) {
+            String outputTopic,
+            Rules rules) {
+        /** A stage that only counts. */
+        public Window(
+                String keyField,
+                List<Long> sizesMs,
+                List<String> countFields,
+                long slideMs,
+                boolean emitsEveryWindow,
+                String outputTopic) {
+            this(keyField, sizesMs, countFields, slideMs, emitsEveryWindow, outputTopic, Rules.NONE);
+        }
+
+        public boolean hasRules() {
+            return !rules.equals(Rules.NONE);
+        }
+
+        /** Whether each event has a row of its own. */
+        public boolean includesFields() {
+            return !rules.includedFields().isEmpty();
+        }
+
+        public List<String> listKeyFields() {
+            return Stream.concat(Stream.of(keyField), rules.extraKeyFields().stream())
+                    .toList();
+        }
+
         public long findLargestSizeMs() {
             return sizesMs.stream().reduce(0L, Math::max);
         }
@@ -124,7 +150,7 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
         Window window = findWindow(topic);
         RecordDecoder decoder = window == null
                 ? Decoders.createEventDecoder(source.schema(), List.of(), source.eventTimeField())
-                : Decoders.createCountDecoder(source.schema(), window.keyField(), window.countFields());
+                : RowFormat.createFormat(source.schema(), window).createDecoder();
         return attachRegistry(decoder, topic);
     }
 

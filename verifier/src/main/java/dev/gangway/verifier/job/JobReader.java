@@ -20,11 +20,12 @@ public final class JobReader {
     /** With a non-null {@code startFrom}, that value replaces {@code source.start_from}. */
     public static Job readJob(Path file, @Nullable String startFrom) throws IOException {
         JsonNode root = new YAMLMapper().readTree(Files.readAllBytes(file));
+        Job.Source source = readSource(root.path("source"), file, startFrom);
         List<Job.Window> windows = new ArrayList<>();
-        root.path("windows").forEach(window -> windows.add(readWindow(window)));
+        root.path("windows").forEach(window -> windows.add(readWindow(window, source.schema())));
         JsonNode deduplicate = root.path("deduplicate");
         return new Job(
-                readSource(root.path("source"), file, startFrom),
+                source,
                 deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
                 windows,
                 root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
@@ -71,19 +72,51 @@ public final class JobReader {
                 deduplicate.path("output").asText(null));
     }
 
-    private static Job.Window readWindow(JsonNode window) {
+    private static Job.Window readWindow(JsonNode window, @Nullable Schema schema) {
         List<String> sizes =
                 window.path("sizes").valueStream().map(JsonNode::asText).toList();
         if (sizes.isEmpty()) {
             throw new IllegalArgumentException("the job file has no windows.sizes");
         }
+        List<String> keyFields = readTexts(window.path("key"));
+        if (keyFields.isEmpty()) {
+            throw new IllegalArgumentException("the job file has no windows.key");
+        }
         return new Job.Window(
-                requireText(window, "windows", "key"),
+                keyFields.get(0),
                 sizes.stream().map(Durations::parseMs).toList(),
                 sizes.stream().map(size -> "count_" + size.replace(" ", "")).toList(),
                 Durations.parseMs(requireText(window, "windows", "slide")),
                 window.path("emit").asText().equalsIgnoreCase("every_window"),
-                requireText(window, "windows", "output"));
+                requireText(window, "windows", "output"),
+                new Rules(
+                        keyFields.subList(1, keyFields.size()),
+                        Condition.parseSql(window.path("where").asText(null)),
+                        window.path("aggregates")
+                                .valueStream()
+                                .map(aggregate -> readAggregate(aggregate, schema))
+                                .toList(),
+                        Condition.parseSql(window.path("having").asText(null)),
+                        readTexts(window.path("include"))));
+    }
+
+    private static Rules.Aggregate readAggregate(JsonNode aggregate, @Nullable Schema schema) {
+        Rules.Operation operation = Rules.Operation.valueOf(
+                requireText(aggregate, "windows.aggregates", "function").toUpperCase(Locale.ROOT));
+        String field = aggregate.path("field").asText("");
+        return new Rules.Aggregate(
+                requireText(aggregate, "windows.aggregates", "name"),
+                operation,
+                field,
+                aggregate.path("scale").asInt(Rules.Aggregate.findDefaultScale(schema, operation, field)),
+                Condition.parseSql(aggregate.path("where").asText(null)));
+    }
+
+    /** Reads a list, or a single value. */
+    private static List<String> readTexts(JsonNode node) {
+        return node.isValueNode() && !node.isNull()
+                ? List.of(node.asText())
+                : node.valueStream().map(JsonNode::asText).toList();
     }
 
     private static String requireText(JsonNode section, String sectionName, String field) {

@@ -13,10 +13,10 @@ final class Candidates {
     static final int EVENT_TIME = 5;
     /** The latest possible effective time. It exceeds {@link #TIME} only for a record without an exception row. */
     static final int LATEST_TIME = 6;
-    /** One key hash per window stage. */
+    /** One key hash per window stage. The longs of each {@link RuleInput} follow. */
     static final int WINDOW_KEYS = 7;
 
-    /** Replaces the hash of a window key that the record lacks. */
+    /** Replaces the hash of a window key that the record lacks, or whose stage filters the record out. */
     static final long MISSING_KEY = 0;
 
     /** No exception row: on time, or a late copy that is not canonical. */

@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,6 +25,7 @@ final class DeduplicationShard {
     private final IdTable ids;
     private final RowMatcher matcher;
     private final List<Exchange.Outbox> windowOutboxes;
+    private final int[] stageStarts;
     private final ExceptionIndex exceptions;
     private final Violations violations;
     private int[] starts = new int[0];
@@ -39,6 +41,9 @@ final class DeduplicationShard {
         this.violations = violations;
         retentionMs = job.findRetentionMs();
         candidateLength = exchanges.candidates().getEntryLength();
+        stageStarts = IntStream.range(0, job.windows().size())
+                .map(stage -> RuleInput.findStart(job, stage))
+                .toArray();
         ids = new IdTable(retentionMs);
         String uniqueTopic = Objects.requireNonNullElse(job.getUniqueTopic(), "");
         matcher = job.hasTimeField(uniqueTopic)
@@ -144,30 +149,51 @@ final class DeduplicationShard {
             expectedRow[RowMatcher.TIME] = entries[start + Candidates.EVENT_TIME];
             matcher.addExpectedRow(expectedRow);
         }
-        boolean lacksKey = false;
+        boolean hasProblems = false;
         for (int stage = 0; stage < windowOutboxes.size(); stage++) {
             Exchange.Outbox outbox = windowOutboxes.get(stage);
             long key = entries[start + Candidates.WINDOW_KEYS + stage];
+            hasProblems |= findProblems(entries, start, stage) != 0;
             if (key == Candidates.MISSING_KEY) {
-                lacksKey = true;
                 continue;
             }
+            System.arraycopy(
+                    entries,
+                    start + stageStarts[stage],
+                    outbox.entry,
+                    WindowShard.COPY_RULES,
+                    outbox.entry.length - WindowShard.COPY_RULES);
             outbox.entry[WindowShard.COPY_KEY] = key;
             outbox.entry[WindowShard.COPY_EVENT_TIME] = entries[start + Candidates.EVENT_TIME];
             outbox.entry[WindowShard.COPY_EFFECTIVE_TIME] = entries[start + Candidates.TIME];
             outbox.sendEntry(key);
         }
-        if (isEmitted && lacksKey) {
-            exceptions
-                    .getMissingKeys()
-                    .addExpectedRow(
+        if (isEmitted && hasProblems) {
+            exceptions.getFieldProblems().forEach((reason, problemMatcher) -> {
+                List<String> fields = IntStream.range(0, stageStarts.length)
+                        .mapToObj(stage -> RuleInput.listFields(
+                                job.windows().get(stage), findProblems(entries, start, stage), reason))
+                        .flatMap(List::stream)
+                        .toList();
+                if (!fields.isEmpty()) {
+                    problemMatcher.addExpectedRow(
                             location,
-                            IntStream.range(0, windowOutboxes.size())
-                                    .filter(stage ->
-                                            entries[start + Candidates.WINDOW_KEYS + stage] == Candidates.MISSING_KEY)
-                                    .mapToObj(stage -> job.windows().get(stage).keyField())
-                                    .toList());
+                            Hashes.hashPair(entries[start + Candidates.ID_HIGH], entries[start + Candidates.TIME]),
+                            job.deduplicate() != null
+                                    && entries[start + Candidates.LATEST_TIME] > entries[start + Candidates.TIME],
+                            fields);
+                }
+            });
         }
+    }
+
+    /** The bit mask of {@link RuleInput#PROBLEMS}. A stage without rules has none in the candidate, and can only lack its key. */
+    private long findProblems(long[] entries, int start, int stage) {
+        int end = stage + 1 < stageStarts.length ? stageStarts[stage + 1] : candidateLength;
+        if (end > stageStarts[stage]) {
+            return entries[start + stageStarts[stage] + RuleInput.PROBLEMS];
+        }
+        return entries[start + Candidates.WINDOW_KEYS + stage] == Candidates.MISSING_KEY ? 1 : 0;
     }
 
     private void reportRecord(Violation kind, long location, String problem) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -16,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +38,12 @@ final class ExceptionIndex {
     private static final ObjectReader READER =
             new ObjectMapper().reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final Map<String, Reason> REASONS_BY_TEXT = Stream.of(
-                    Reason.MALFORMED, Reason.FUTURE, Reason.EXPIRED, Reason.LATE, Reason.MISSING_KEY)
+                    Reason.MALFORMED,
+                    Reason.FUTURE,
+                    Reason.EXPIRED,
+                    Reason.LATE,
+                    Reason.MISSING_KEY,
+                    Reason.INVALID_VALUE)
             .collect(Collectors.toMap(Reason::getText, reason -> reason));
     private static final int MAX_REMEMBERED_IDS = 1 << 16;
 
@@ -45,7 +52,7 @@ final class ExceptionIndex {
     private final Long2IntLinkedOpenHashMap outputPartitionsById = new Long2IntLinkedOpenHashMap();
     private final Map<String, Long> countsByReason = new TreeMap<>();
     private final List<LateRecord> lateRecords = new ArrayList<>();
-    private final MissingKeyMatcher missingKeys;
+    private final Map<Reason, FieldProblemMatcher> fieldProblems = new EnumMap<>(Reason.class);
     private final String topic;
     private final boolean hasBinaryIds;
     private final Violations violations;
@@ -53,7 +60,9 @@ final class ExceptionIndex {
     ExceptionIndex(Job job, Violations violations) {
         this.violations = violations;
         topic = job.exceptionsTopic();
-        missingKeys = new MissingKeyMatcher(topic, violations);
+        for (Reason reason : List.of(Reason.MISSING_KEY, Reason.INVALID_VALUE)) {
+            fieldProblems.put(reason, new FieldProblemMatcher(topic, reason, violations));
+        }
         hasBinaryIds = job.hasBinaryIds();
         outputPartitionsById.defaultReturnValue(-1);
     }
@@ -71,14 +80,19 @@ final class ExceptionIndex {
                 value.path("partition").asInt(),
                 value.path("offset").asLong(),
                 row,
+                record.timestampMs(),
                 value.path("detail").asText());
         return row.watermarkMs();
     }
 
-    private synchronized void storeRow(int inputPartition, long inputOffset, Row row, String detail) {
+    private synchronized void storeRow(int inputPartition, long inputOffset, Row row, long timestampMs, String detail) {
         countsByReason.merge(row.reason().getText(), 1L, Long::sum);
-        if (row.reason() == Reason.MISSING_KEY) {
-            missingKeys.addReceivedRow(Locations.packLocation(inputPartition, inputOffset), detail);
+        FieldProblemMatcher matcher = fieldProblems.get(row.reason());
+        if (matcher != null) {
+            matcher.addReceivedRow(
+                    Locations.packLocation(inputPartition, inputOffset),
+                    Hashes.hashPair(row.eventId().getHigh(), timestampMs),
+                    detail);
         } else if (rowsByPartition
                         .computeIfAbsent(inputPartition, unused -> new Long2ObjectOpenHashMap<>())
                         .putIfAbsent(inputOffset, row)
@@ -130,8 +144,8 @@ final class ExceptionIndex {
         });
     }
 
-    MissingKeyMatcher getMissingKeys() {
-        return missingKeys;
+    Map<Reason, FieldProblemMatcher> getFieldProblems() {
+        return fieldProblems;
     }
 
     List<LateRecord> getLateRecords() {

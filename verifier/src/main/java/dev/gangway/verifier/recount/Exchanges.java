@@ -14,14 +14,15 @@ import java.util.List;
 record Exchanges(Exchange candidates, Exchange uniqueRows, List<Exchange> canonicalCopies, List<Exchange> countRows) {
     static Exchanges createExchanges(Job job, int shardCount) {
         return new Exchanges(
-                new Exchange(shardCount, Candidates.WINDOW_KEYS + job.windows().size()),
+                new Exchange(shardCount, RuleInput.findStart(job, job.windows().size())),
                 new Exchange(shardCount, RowMatcher.COUNTS),
                 job.windows().stream()
-                        .map(window -> new Exchange(shardCount, WindowShard.COPY_LENGTH))
+                        .map(window -> new Exchange(shardCount, WindowShard.COPY_RULES + RuleInput.countLongs(window)))
                         .toList(),
                 job.windows().stream()
                         .map(window -> new Exchange(
-                                shardCount, RowMatcher.COUNTS + window.sizesMs().size()))
+                                shardCount,
+                                RowMatcher.COUNTS + window.sizesMs().size() + RuleTable.countRowLongs(window)))
                         .toList());
     }
 }

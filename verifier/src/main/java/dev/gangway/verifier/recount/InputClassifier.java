@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ final class InputClassifier {
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
     private final KeyHash[] windowKeys;
+    private final RuleInput[] stageInputs;
+    private final int[] stageStarts;
     private final Exchange.Outbox outbox;
     private final ExceptionIndex exceptions;
     private final LongSupplier horizonMs;
@@ -55,11 +59,26 @@ final class InputClassifier {
         outbox = candidates.createOutbox();
         Job.Deduplicate deduplicate = job.deduplicate();
         List<String> keyFields = new ArrayList<>();
-        job.windows().forEach(window -> keyFields.add(window.keyField()));
+        List<String> valueFields = new ArrayList<>();
+        for (Job.Window window : job.windows()) {
+            keyFields.addAll(window.listKeyFields());
+            keyFields.addAll(window.rules().listDistinctFields());
+            valueFields.addAll(window.rules().listValueFields());
+        }
         if (deduplicate != null) {
             keyFields.add(deduplicate.keyField());
         }
-        decoder = Decoders.createEventDecoder(source.schema(), keyFields, source.eventTimeField());
+        decoder = Decoders.createDecoder(
+                source.schema(),
+                keyFields,
+                Stream.ofNullable(source.eventTimeField()).toList(),
+                valueFields);
+        stageInputs = job.windows().stream()
+                .map(window -> new RuleInput(window, decoder))
+                .toArray(RuleInput[]::new);
+        stageStarts = IntStream.range(0, stageInputs.length)
+                .map(stage -> RuleInput.findStart(job, stage))
+                .toArray();
         job.attachRegistry(decoder, source.topic());
         eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
         windowKeys = job.windows().stream()
@@ -181,8 +200,7 @@ final class InputClassifier {
 
     private void sendCandidate(long[] entry) {
         for (int stage = 0; stage < windowKeys.length; stage++) {
-            entry[Candidates.WINDOW_KEYS + stage] =
-                    windowKeys[stage].isPresent() ? windowKeys[stage].getHigh() : Candidates.MISSING_KEY;
+            entry[Candidates.WINDOW_KEYS + stage] = stageInputs[stage].encodeEvent(entry, stageStarts[stage]);
         }
         if (eventId == null) {
             outbox.sendEntry(entry[Candidates.VALUE_HASH]);

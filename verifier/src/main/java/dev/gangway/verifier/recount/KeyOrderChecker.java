@@ -14,9 +14,12 @@ final class KeyOrderChecker {
 
     private final String topic;
     private final int maxKeyCount;
+    private final boolean allowsRepeats;
     private final Violations violations;
 
-    KeyOrderChecker(String topic, int maxKeyCount, Violations violations) {
+    /** With {@code allowsRepeats}, a key may have several rows at one window end. */
+    KeyOrderChecker(String topic, int maxKeyCount, boolean allowsRepeats, Violations violations) {
+        this.allowsRepeats = allowsRepeats;
         this.topic = topic;
         this.maxKeyCount = maxKeyCount;
         this.violations = violations;
@@ -33,6 +36,9 @@ final class KeyOrderChecker {
             if (lastRows.size() > maxKeyCount) {
                 evictOlderKeys(row);
             }
+            return true;
+        }
+        if (allowsRepeats && row == lastRow) {
             return true;
         }
         long lastPartition = lastRow & ((1 << Locations.PARTITION_BITS) - 1);

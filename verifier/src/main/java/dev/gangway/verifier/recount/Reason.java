@@ -10,7 +10,9 @@ enum Reason {
     LATE,
     ON_TIME,
     /** Not a class: a canonical copy, on time or late, that lacks a window key. */
-    MISSING_KEY;
+    MISSING_KEY,
+    /** Not a class: a canonical copy with a value that an aggregate or a row cannot use. */
+    INVALID_VALUE;
 
     private final String text = name().toLowerCase(Locale.ROOT);
 

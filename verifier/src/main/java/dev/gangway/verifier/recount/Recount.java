@@ -172,7 +172,9 @@ public final class Recount {
     /** Returns the number of expected rows that have not been received. */
     public long countMissingRows() {
         return matchers.stream().mapToLong(RowMatcher::getMissingCount).sum()
-                + exceptions.getMissingKeys().getMissingCount();
+                + exceptions.getFieldProblems().values().stream()
+                        .mapToLong(FieldProblemMatcher::getMissingCount)
+                        .sum();
     }
 
     public long findLatestExpectedTimeMs() {
@@ -187,7 +189,7 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
-        exceptions.getMissingKeys().reportUnmatchedRows(share.topic() == null);
+        exceptions.getFieldProblems().values().forEach(matcher -> matcher.reportUnmatchedRows(share.topic() == null));
         LogDigest input = new LogDigest();
         classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
         return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), violations));

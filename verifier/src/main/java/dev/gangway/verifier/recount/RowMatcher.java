@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pairs the expected and the received rows of one topic by key and time, in either order of arrival. Only unmatched
@@ -21,6 +22,9 @@ sealed class RowMatcher permits UntimedRowMatcher {
     /** Positive for a received row and negative for an expected row; 0 if absent. Slot n starts at n * rowLength. */
     private final Long2IntOpenHashMap signedSlots = new Long2IntOpenHashMap();
 
+    /** For an unmatched row, the number of further equal ones. Null if equal rows are duplicates. */
+    private final @Nullable Long2IntOpenHashMap repeatCounts;
+
     private final TimeQueue receivedRows = new TimeQueue();
     private final LongArrayList rows = new LongArrayList();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -32,6 +36,12 @@ sealed class RowMatcher permits UntimedRowMatcher {
     private long latestExpectedTimeMs = Long.MIN_VALUE;
 
     RowMatcher(String topic, int rowLength, Violations violations) {
+        this(topic, rowLength, false, violations);
+    }
+
+    /** With {@code allowsRepeats}, equal rows are matched one by one. */
+    RowMatcher(String topic, int rowLength, boolean allowsRepeats, Violations violations) {
+        repeatCounts = allowsRepeats ? new Long2IntOpenHashMap() : null;
         this.topic = topic;
         this.rowLength = rowLength;
         this.violations = violations;
@@ -95,6 +105,9 @@ sealed class RowMatcher permits UntimedRowMatcher {
     /** {@code sign} is 1 for a received row and -1 for an expected one. */
     void addRow(long[] entries, int start, int sign) {
         long identity = Hashes.hashPair(entries[start + KEY], entries[start + TIME]);
+        if (repeatCounts != null && countRepeat(repeatCounts, identity, entries, start, sign)) {
+            return;
+        }
         int signedSlot = signedSlots.remove(identity);
         if (signedSlot != 0) {
             int storedStart = Math.abs(signedSlot) * rowLength;
@@ -113,6 +126,20 @@ sealed class RowMatcher permits UntimedRowMatcher {
         }
         signedSlots.put(identity, sign * storeRow(entries, start));
         missingCount += sign < 0 ? 1 : 0;
+    }
+
+    /** Returns whether the row has added a repetition to an unmatched row, or matched one. */
+    private boolean countRepeat(Long2IntOpenHashMap counts, long identity, long[] entries, int start, int sign) {
+        int signedSlot = signedSlots.get(identity);
+        int count = counts.get(identity) + Integer.signum(signedSlot) * sign;
+        if (signedSlot == 0 || count < 0 || !hasSameCounts(entries, start, Math.abs(signedSlot) * rowLength)) {
+            return false;
+        } else if (count == 0) {
+            counts.remove(identity);
+        } else {
+            counts.put(identity, count);
+        }
+        return true;
     }
 
     private boolean hasSameCounts(long[] entries, int start, int storedStart) {

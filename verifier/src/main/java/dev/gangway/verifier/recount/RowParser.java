@@ -1,20 +1,32 @@
 package dev.gangway.verifier.recount;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.RowFormat;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the unique rows or the count rows of one topic, checks their record keys, and passes them to the shards. */
 final class RowParser {
+    private static final ObjectReader PARTS_READER = new ObjectMapper().readerFor(String[].class);
+
     private final KeyHash recordKey = new KeyHash();
     private final KeyShare share;
-    private final boolean isCountTopic;
-    private final boolean isBinaryKey;
+    private final Job.@Nullable Window window;
+    private final @Nullable RowFormat format;
+    private final boolean[] isBinaryPart;
     private final RecordDecoder decoder;
+    private final KeyHash[] keyParts;
     private final KeyHash key;
     private final Exchange.Outbox outbox;
     private final Violations violations;
@@ -23,21 +35,27 @@ final class RowParser {
         this.share = share;
         this.violations = violations;
         Job.Source source = job.source();
-        Job.Window window = job.findWindow(topic);
-        String keyField;
+        window = job.findWindow(topic);
+        List<String> keyFields;
         if (window == null) {
-            keyField = Objects.requireNonNull(job.deduplicate()).keyField();
-            decoder = Decoders.createEventDecoder(source.schema(), List.of(keyField), source.eventTimeField());
+            format = null;
+            keyFields = List.of(Objects.requireNonNull(job.deduplicate()).keyField());
+            decoder = Decoders.createEventDecoder(source.schema(), keyFields, source.eventTimeField());
             outbox = exchanges.uniqueRows().createOutbox();
         } else {
-            keyField = window.keyField();
-            decoder = Decoders.createCountDecoder(source.schema(), keyField, window.countFields());
+            format = RowFormat.createFormat(source.schema(), window);
+            keyFields = window.listKeyFields();
+            decoder = format.createDecoder();
             outbox = exchanges.countRows().get(job.windows().indexOf(window)).createOutbox();
         }
         job.attachRegistry(decoder, topic);
-        isCountTopic = window != null;
-        isBinaryKey = Decoders.isBinaryKey(source.schema(), keyField);
-        key = decoder.getKey(keyField);
+        keyParts = (format == null ? keyFields : format.keyNames())
+                .stream().map(decoder::getKey).toArray(KeyHash[]::new);
+        key = keyParts[0];
+        isBinaryPart = new boolean[keyParts.length];
+        for (int index = 0; index < keyParts.length; index++) {
+            isBinaryPart[index] = Decoders.isBinaryKey(source.schema(), keyFields.get(index));
+        }
     }
 
     /** Returns the row's event time or window end. */
@@ -55,20 +73,51 @@ final class RowParser {
         }
         long[] entry = outbox.entry;
         entry[RowMatcher.LOCATION] = record.packLocation();
-        entry[RowMatcher.KEY] = isCountTopic ? key.getHigh() : Hashes.hashValue(value);
+        entry[RowMatcher.KEY] = window != null ? RuleInput.hashKey(keyParts) : Hashes.hashValue(value);
         entry[RowMatcher.TIME] = decoder.getTimeMs(record.timestampMs());
-        for (int index = RowMatcher.COUNTS; index < entry.length; index++) {
-            entry[index] = decoder.getNumber(index - RowMatcher.TIME);
+        if (window != null && format != null) {
+            readResults(window, format, entry);
         }
-        outbox.sendEntry(isCountTopic ? key.getHigh() : key.getLow());
+        outbox.sendEntry(window != null ? entry[RowMatcher.KEY] : key.getLow());
         return entry[RowMatcher.TIME];
     }
 
-    private boolean hasExpectedRecordKey(LogRecord record) {
-        if (record.key() == null) {
-            return !isCountTopic;
+    private void readResults(Job.Window stage, RowFormat fields, long[] entry) {
+        int sizeCount = fields.countNames().size();
+        for (int index = 0; index < sizeCount; index++) {
+            entry[RowMatcher.COUNTS + index] = decoder.getNumber(1 + index);
         }
-        recordKey.setFromKeyText(record.key(), isBinaryKey);
-        return isCountTopic && recordKey.isSameKey(key);
+        for (int index = 0; index < fields.aggregateNames().size(); index++) {
+            entry[RowMatcher.COUNTS + sizeCount + index] = RuleTable.encodeResult(
+                    decoder.getValue(fields.aggregateNames().get(index)),
+                    stage.rules().aggregates().get(index / sizeCount).scale());
+        }
+        if (stage.includesFields()) {
+            entry[entry.length - 1] = RuleInput.hashIncludedFields(decoder, fields.includedNames());
+        }
+    }
+
+    /** The record key of a composite key is a JSON array with the text of each part. */
+    private boolean hasExpectedRecordKey(LogRecord record) {
+        if (record.key() == null || window == null) {
+            return record.key() == null && window == null;
+        } else if (keyParts.length == 1) {
+            return matchesPart(0, record.key());
+        }
+        try {
+            String[] texts = PARTS_READER.readValue(record.key());
+            return texts != null
+                    && texts.length == keyParts.length
+                    && IntStream.range(0, texts.length)
+                            .allMatch(
+                                    index -> texts[index] != null && matchesPart(index, texts[index].getBytes(UTF_8)));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private boolean matchesPart(int index, byte[] text) {
+        recordKey.setFromKeyText(text, isBinaryPart[index]);
+        return recordKey.isSameKey(keyParts[index]);
     }
 }

@@ -1,11 +1,13 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the expected rows of one window stage for a share of its keys, and checks the received ones.
@@ -17,15 +19,17 @@ final class WindowShard {
     static final int COPY_KEY = 0;
     static final int COPY_EVENT_TIME = 1;
     static final int COPY_EFFECTIVE_TIME = 2;
-    static final int COPY_LENGTH = 3;
+
+    /** The longs of the stage's {@link RuleInput}. */
+    static final int COPY_RULES = 3;
 
     /** Bounds the memory of the comparison with the plain recount for a job whose records do not expire. */
     private static final long MAX_COMPARED_LATENESS_MS = 300_000;
 
-    /** The keys to decrement at each window end, and the position of the count in a row. */
+    /** The additions to undo at each window end, and the position of the count in a row. */
     private record Size(long sizeMs, int rowIndex, TimeQueue removals) {}
 
-    /** Pairs of key and event time, at the first window end that can count them. */
+    /** Records of key, event time and the longs of {@link RuleInput}, at the first window end that can count them. */
     private final TimeQueue additions = new TimeQueue();
 
     /** Largest first. */
@@ -38,6 +42,11 @@ final class WindowShard {
     private final PlainComparison plainComparison;
     private final long[] expectedRow;
     private final long startFromMs;
+    private final @Nullable RuleTable ruleTable;
+
+    /** The number of longs of {@link RuleInput}. */
+    private final int ruleLength;
+
     private long lastWindowEnd;
 
     @SuppressWarnings("UnusedVariable") // Keeps the prefetching loads from being optimized away.
@@ -57,10 +66,12 @@ final class WindowShard {
                 .sorted(Comparator.comparingLong(Size::sizeMs).reversed())
                 .toArray(Size[]::new);
         counts = new CountTable(sizes.length);
-        expectedRow = new long[RowMatcher.COUNTS + sizes.length];
+        ruleTable = window.hasRules() ? new RuleTable(job, window) : null;
+        ruleLength = RuleInput.countLongs(window);
+        expectedRow = new long[RowMatcher.COUNTS + sizes.length + RuleTable.countRowLongs(window)];
         expectedRow[RowMatcher.LOCATION] = Locations.NONE;
-        orderChecker = new KeyOrderChecker(window.outputTopic(), maxKeyCount, violations);
-        matcher = new RowMatcher(window.outputTopic(), expectedRow.length, violations);
+        orderChecker = new KeyOrderChecker(window.outputTopic(), maxKeyCount, window.includesFields(), violations);
+        matcher = new RowMatcher(window.outputTopic(), expectedRow.length, window.includesFields(), violations);
     }
 
     RowMatcher getMatcher() {
@@ -83,11 +94,21 @@ final class WindowShard {
         LongArrayList list = additions.getOrCreateList(window.findNextWindowEnd(entries[start + COPY_EFFECTIVE_TIME]));
         list.add(entries[start + COPY_KEY]);
         list.add(entries[start + COPY_EVENT_TIME]);
+        list.addElements(list.size(), entries, start + COPY_RULES, ruleLength);
     }
 
     void addReceivedRow(long[] entries, int start) {
         if (orderChecker.checkRow(entries, start)) {
+            identifyEventRow(entries, start);
             matcher.addReceivedRow(entries, start);
+        }
+    }
+
+    /** A key has several rows at one window end if they include fields, so their hash becomes part of the key. */
+    private void identifyEventRow(long[] rows, int start) {
+        if (window.includesFields()) {
+            rows[start + RowMatcher.KEY] =
+                    Hashes.hashPair(rows[start + RowMatcher.KEY], rows[start + expectedRow.length - 1]);
         }
     }
 
@@ -105,11 +126,13 @@ final class WindowShard {
             for (int sizeIndex = sizes.length - 1; sizeIndex >= 0; sizeIndex--) {
                 removeExpiredCopies(sizeIndex, windowEnd);
             }
-            LongSet triggeredKeys = additions.peekTimeMs() == windowEnd
-                    ? addCopies(additions.removeEarliestList(), windowEnd)
-                    : LongSet.of();
+            LongArrayList copies =
+                    additions.peekTimeMs() == windowEnd ? additions.removeEarliestList() : new LongArrayList();
+            LongSet triggeredKeys = addCopies(copies, windowEnd);
             if (window.emitsEveryWindow()) {
                 counts.forEachKey(this::expectRow);
+            } else if (window.includesFields()) {
+                expectEventRows(copies);
             } else {
                 triggeredKeys.forEach(this::expectRow);
             }
@@ -122,27 +145,32 @@ final class WindowShard {
         TimeQueue removals = sizes[sizeIndex].removals();
         while (removals.peekTimeMs() <= windowEnd) {
             LongArrayList keys = removals.removeEarliestList();
-            prefetchCounts(keys, 1);
-            for (int index = 0; index < keys.size(); index++) {
+            prefetchCounts(keys, 1 + ruleLength);
+            for (int index = 0; index < keys.size(); index += 1 + ruleLength) {
                 counts.addToCount(keys.getLong(index), sizeIndex, -1);
+                addValues(keys.getLong(index), sizeIndex, keys, index + 1, -1);
             }
         }
     }
 
     /** Returns the keys of the copies that the largest size counts. */
     private LongSet addCopies(LongArrayList copies, long windowEnd) {
-        prefetchCounts(copies, 2);
+        prefetchCounts(copies, 2 + ruleLength);
         LongSet triggeredKeys = new LongOpenHashSet(copies.size() / 2);
-        for (int index = 0; index < copies.size(); index += 2) {
+        for (int index = 0; index < copies.size(); index += 2 + ruleLength) {
             long key = copies.getLong(index);
             long eventTimeMs = copies.getLong(index + 1);
             for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
                 Size size = sizes[sizeIndex];
                 if (eventTimeMs >= windowEnd - size.sizeMs()) {
                     counts.addToCount(key, sizeIndex, 1);
-                    size.removals()
-                            .getOrCreateList(window.findNextWindowEnd(eventTimeMs + size.sizeMs()))
-                            .add(key);
+                    addValues(key, sizeIndex, copies, index + 2, 1);
+                    LongArrayList removals =
+                            size.removals().getOrCreateList(window.findNextWindowEnd(eventTimeMs + size.sizeMs()));
+                    removals.add(key);
+                    if (ruleLength > 0) {
+                        removals.addElements(removals.size(), copies.elements(), index + 2, ruleLength);
+                    }
                 }
             }
             if (eventTimeMs >= windowEnd - sizes[0].sizeMs()) {
@@ -150,6 +178,27 @@ final class WindowShard {
             }
         }
         return triggeredKeys;
+    }
+
+    /** The longs of {@link RuleInput} are in {@code list} from {@code start}. */
+    private void addValues(long key, int sizeIndex, LongArrayList list, int start, int delta) {
+        if (ruleTable != null) {
+            ruleTable.addValues(
+                    key,
+                    sizes[sizeIndex].rowIndex() - RowMatcher.COUNTS,
+                    list.elements(),
+                    start + RuleInput.VALUES,
+                    delta);
+        }
+    }
+
+    private void expectEventRows(LongArrayList copies) {
+        for (int index = 0; index < copies.size(); index += 2 + ruleLength) {
+            if (copies.getLong(index + 1) >= lastWindowEnd - sizes[0].sizeMs()) {
+                expectedRow[expectedRow.length - 1] = copies.getLong(index + 2 + RuleInput.INCLUDED_HASH);
+                expectRow(copies.getLong(index));
+            }
+        }
     }
 
     private void prefetchCounts(LongArrayList keys, int stride) {
@@ -169,7 +218,10 @@ final class WindowShard {
         for (int sizeIndex = 0; sizeIndex < sizes.length; sizeIndex++) {
             expectedRow[sizes[sizeIndex].rowIndex()] = counts.getCount(key, sizeIndex);
         }
-        matcher.addExpectedRow(expectedRow);
+        if (ruleTable == null || ruleTable.completeRow(key, expectedRow)) {
+            identifyEventRow(expectedRow, 0);
+            matcher.addExpectedRow(expectedRow);
+        }
         plainComparison.addRow(key, lastWindowEnd);
     }
 }

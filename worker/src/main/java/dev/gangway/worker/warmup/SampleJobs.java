@@ -67,11 +67,12 @@ final class SampleJobs {
                 job.windows().stream()
                         .limit(MAX_WINDOW_COUNT)
                         .map(window -> createWindow(
-                                window.stageId(),
-                                window.keyField(),
-                                window.countFields(),
-                                Math.min(window.slideMs(), MAX_SLIDE_MS),
-                                window.emit()))
+                                        window.stageId(),
+                                        window.keyField(),
+                                        window.countFields(),
+                                        Math.min(window.slideMs(), MAX_SLIDE_MS),
+                                        window.emit())
+                                .replaceRules(window.rules()))
                         .toList());
     }
 

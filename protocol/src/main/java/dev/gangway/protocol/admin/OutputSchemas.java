@@ -1,10 +1,7 @@
-package dev.gangway.coordinator.topic;
+package dev.gangway.protocol.admin;
 
-import dev.gangway.protocol.admin.TopicSchema;
-import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
-import org.apache.avro.Schema;
-import org.apache.avro.SchemaBuilder;
+import dev.gangway.protocol.job.RowLayout;
 
 /** The schemas of a job's topics. */
 public final class OutputSchemas {
@@ -25,21 +22,9 @@ public final class OutputSchemas {
         if (job.source().format() == JobSpec.Format.JSON || inputSchema == null) {
             return JSON;
         }
-        Schema keyType = AvroSchemas.removeNullBranch(
-                AvroSchemas.parseSchema(inputSchema).getField(window.keyField()).schema());
-        SchemaBuilder.FieldAssembler<Schema> fields = SchemaBuilder.record("WindowCounts")
-                .namespace("dev.gangway")
-                .fields()
-                .name(window.keyField())
-                .type(keyType)
-                .noDefault()
-                .requiredLong("window_end");
-        for (String countField : window.countFields()) {
-            fields = fields.requiredLong(countField);
-        }
         return new TopicSchema(
                 JobSpec.Format.AVRO,
-                fields.endRecord().toString(),
+                RowLayout.createLayout(job, window).buildAvroSchema().toString(),
                 job.source().decoding().findRegistryUrl());
     }
 }

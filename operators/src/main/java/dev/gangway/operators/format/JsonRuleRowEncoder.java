@@ -1,0 +1,62 @@
+package dev.gangway.operators.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.protocol.job.RowLayout;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes one flat object. A number has exactly the decimal places of its scale, and no exponent. */
+final class JsonRuleRowEncoder extends RuleRowEncoder {
+    private static final byte[] NULL = "null".getBytes(UTF_8);
+
+    private final byte[][] prefixes;
+    private final boolean legacyRules;
+
+    JsonRuleRowEncoder(RowLayout layout, boolean legacyRules) {
+        super(layout);
+        this.legacyRules = legacyRules;
+        List<String> names = layout.listNames();
+        prefixes = new byte[names.size()][];
+        Arrays.setAll(prefixes, index -> JsonText.encodeFieldPrefix(index == 0 ? '{' : ',', names.get(index)));
+    }
+
+    @Override
+    void writeKeyPart(int fieldIndex, Key part, ByteWriter row) {
+        row.writeBytes(prefixes[fieldIndex]);
+        JsonText.writeKey(part, legacyRules, row);
+    }
+
+    @Override
+    void writeLong(int fieldIndex, long value, ByteWriter row) {
+        row.writeBytes(prefixes[fieldIndex]);
+        row.writeDecimal(value);
+    }
+
+    @Override
+    void writeNull(int fieldIndex, ByteWriter row) {
+        writeIncluded(fieldIndex, NULL, 0, NULL.length, row);
+    }
+
+    @Override
+    void writeNumber(int fieldIndex, RowLayout.Result result, FieldValue value, ByteWriter row) {
+        long unscaled = result.scale() == 0 ? value.toUnscaled(0) : FieldValue.NO_NUMBER;
+        if (unscaled != FieldValue.NO_NUMBER) {
+            writeLong(fieldIndex, unscaled, row);
+        } else {
+            byte[] text = value.toBigDecimal().toPlainString().getBytes(UTF_8);
+            writeIncluded(fieldIndex, text, 0, text.length, row);
+        }
+    }
+
+    @Override
+    void writeIncluded(int fieldIndex, byte[] encoding, int offset, int length, ByteWriter row) {
+        row.writeBytes(prefixes[fieldIndex]);
+        row.writeBytes(encoding, offset, length);
+    }
+
+    @Override
+    void endRow(ByteWriter row) {
+        row.writeByte('}');
+    }
+}

@@ -1,0 +1,244 @@
+package dev.gangway.operators.window;
+
+import dev.gangway.operators.format.Bytes;
+import dev.gangway.operators.format.FieldValue;
+import dev.gangway.operators.format.Key;
+import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.WindowRules;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The aggregates of one key group. Their words follow the counts in each key's record, and an entry has one long for
+ * each of them, its values. {@link SlidingWindow} adds and removes those wherever it adds and removes a count.
+ */
+final class AggregateTable {
+    private static final int CACHE_LINE_WORDS = 8;
+
+    private final EntryBatch pairBatch = WindowScratch.getCurrent().pairBatch;
+    private final long[] sizesMs;
+    private final Slide slide;
+    private final Accumulator[] accumulators;
+
+    /** For each accumulator, the index of its first word among the longs of a record. */
+    private final int[] wordIndexes;
+
+    /** The indexes of the accumulators of each kind. */
+    private final int[] invertibleIndexes;
+
+    private final int[] observingIndexes;
+    private final int[] distinctIndexes;
+    private final int[] numberIndexes;
+
+    private final CountRecords records;
+
+    /** The key of a pair is the value's words, and then a word with the accumulator's index and the key's address. */
+    private final CountRecords pairs;
+
+    private final KeyIndex pairIndex;
+    private int releasedPairCount;
+    /** Stored only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
+
+    private long minEventTime = Long.MIN_VALUE;
+
+    AggregateTable(JobSpec.Window window, RowLayout layout, long[] sizesMs, MemoryAccount memory) {
+        this.sizesMs = sizesMs;
+        slide = new Slide(window.slideMs());
+        pairs = new CountRecords(sizesMs.length, memory);
+        pairIndex = new KeyIndex(pairs, memory);
+        List<WindowRules.Aggregate> aggregates = window.rules().aggregates();
+        accumulators = new Accumulator[aggregates.size()];
+        wordIndexes = new int[aggregates.size()];
+        int wordCount = 0;
+        for (int index = 0; index < accumulators.length; index++) {
+            int scale = layout.getScale(window, index);
+            accumulators[index] = switch (aggregates.get(index).function()) {
+                case COUNT, SUM -> new SumAccumulator(sizesMs.length, scale);
+                case MIN -> new MaximumAccumulator(-1, scale, memory);
+                case MAX -> new MaximumAccumulator(1, scale, memory);
+                case COUNT_DISTINCT -> new DistinctAccumulator(sizesMs.length, pairs);
+            };
+            wordIndexes[index] = CountRecords.getCountField(sizesMs.length) + wordCount;
+            wordCount += accumulators[index].getWordCount();
+        }
+        observingIndexes = findIndexes(MaximumAccumulator.class, true);
+        invertibleIndexes = findIndexes(MaximumAccumulator.class, false);
+        distinctIndexes = findIndexes(DistinctAccumulator.class, true);
+        numberIndexes = findIndexes(DistinctAccumulator.class, false);
+        records = new CountRecords(sizesMs.length, wordCount, this::clearObservedValues, memory);
+    }
+
+    private int[] findIndexes(Class<? extends Accumulator> type, boolean hasType) {
+        return IntStream.range(0, accumulators.length)
+                .filter(index -> type.isInstance(accumulators[index]) == hasType)
+                .toArray();
+    }
+
+    /** The records of the keys. */
+    CountRecords getRecords() {
+        return records;
+    }
+
+    /** The number of longs that an entry has. */
+    int getValueCount() {
+        return accumulators.length;
+    }
+
+    /**
+     * Reads the values of {@code entries}, which have their addresses, from their tuples in {@code array}. It adds a
+     * reference to each pair, and leaves only the included fields between an entry's payload offsets.
+     */
+    void acquireValues(EntryBatch entries, byte[] array) {
+        long[] values = entries.reserveValues(accumulators.length);
+        for (int entry = 0; entry < entries.entryCount; entry++) {
+            int offset = entries.payloadEnds[entry] -= numberIndexes.length * Long.BYTES;
+            for (int index : numberIndexes) {
+                values[entry * accumulators.length + index] = Bytes.getLong(array, offset);
+                offset += Long.BYTES;
+            }
+        }
+        for (int index : distinctIndexes) {
+            acquirePairs(entries, array, index, values);
+        }
+        prefetchRecords(entries.addresses, entries.entryCount);
+    }
+
+    /** The index has loaded the first and the last cache line of each record. */
+    private void prefetchRecords(int[] addresses, int addressCount) {
+        for (int field = CACHE_LINE_WORDS; field < records.getKeyField(); field += CACHE_LINE_WORDS) {
+            records.prefetchField(addresses, addressCount, field);
+        }
+        long sum = 0;
+        for (int index : observingIndexes) {
+            for (int entry = 0; entry < addressCount; entry++) {
+                sum += accumulators[index].prefetchWords(
+                        records.getWords(addresses[entry]),
+                        RecordPages.getOffset(addresses[entry]) + wordIndexes[index]);
+            }
+        }
+        prefetchSum = sum;
+    }
+
+    /** Loads what the expiry of the next {@code entryCount} entries of {@code cursor} updates, and overwrites their {@code addresses}. */
+    void prefetchExpiry(WindowLog.Cursor cursor, int[] addresses, int entryCount, int sizeIndex) {
+        for (int index : invertibleIndexes) {
+            records.prefetchField(addresses, entryCount, wordIndexes[index] + accumulators[index].getWordCount() - 1);
+        }
+        for (int index : distinctIndexes) {
+            pairs.prefetchField(
+                    addresses, cursor.peekPairs(index, entryCount, addresses), CountRecords.getCountField(sizeIndex));
+        }
+    }
+
+    /** Whether {@link #addValues} does anything. */
+    boolean addsValues() {
+        return invertibleIndexes.length > 0;
+    }
+
+    private void acquirePairs(EntryBatch entries, byte[] array, int index, long[] values) {
+        pairBatch.entryCount = 0;
+        for (int entry = 0; entry < entries.entryCount; entry++) {
+            int offset = entries.payloadStarts[entry];
+            int length = Key.getEncodedLength(array, offset);
+            entries.payloadStarts[entry] += length;
+            values[entry * accumulators.length + index] = Key.isMissing(array, offset)
+                    ? DistinctAccumulator.NO_PAIR
+                    : pairBatch.addPair(array, offset, length, (long) index << Integer.SIZE | entries.addresses[entry]);
+        }
+        pairIndex.acquireRecords(pairBatch);
+        for (int offset = index; offset < entries.entryCount * accumulators.length; offset += accumulators.length) {
+            if (values[offset] != DistinctAccumulator.NO_PAIR) {
+                values[offset] = pairBatch.addresses[(int) values[offset]];
+            }
+        }
+    }
+
+    /** Adds a reference to the pairs of an entry's values, for a copy of them. */
+    void retainValues(long[] values, int offset) {
+        for (int index : distinctIndexes) {
+            if (values[offset + index] != DistinctAccumulator.NO_PAIR) {
+                pairs.addReferences((int) values[offset + index], 1);
+            }
+        }
+    }
+
+    /** Removes a reference from the pairs of an entry's values. {@link #finishRelease} follows the last call. */
+    void releaseValues(long[] values, int offset) {
+        for (int index : distinctIndexes) {
+            if (values[offset + index] != DistinctAccumulator.NO_PAIR) {
+                pairBatch.addresses[releasedPairCount++] = (int) values[offset + index];
+                if (releasedPairCount == EntryBatch.CAPACITY) {
+                    finishRelease();
+                }
+            }
+        }
+    }
+
+    void finishRelease() {
+        pairIndex.releaseRecords(pairBatch, releasedPairCount);
+        releasedPairCount = 0;
+    }
+
+    /** See {@link Accumulator#addValue}. */
+    void addValues(int address, int sizeIndex, long[] values, int offset, long factor) {
+        long[] words = records.getWords(address);
+        int record = RecordPages.getOffset(address);
+        for (int index : invertibleIndexes) {
+            accumulators[index].addValue(words, record + wordIndexes[index], sizeIndex, values[offset + index], factor);
+        }
+    }
+
+    /** Whether an undo must rebuild some aggregates. */
+    boolean observesValues() {
+        return observingIndexes.length > 0;
+    }
+
+    /** See {@link Accumulator#observeValue}. */
+    void observeValues(int address, long eventTime, long[] values, int offset) {
+        long[] words = records.getWords(address);
+        int record = RecordPages.getOffset(address);
+        for (int index : observingIndexes) {
+            accumulators[index].observeValue(
+                    words,
+                    record + wordIndexes[index],
+                    slide.findStart(eventTime),
+                    values[offset + index],
+                    minEventTime);
+        }
+    }
+
+    void clearObservedValues(int address) {
+        for (int index : observingIndexes) {
+            accumulators[index].clearWords(
+                    records.getWords(address), RecordPages.getOffset(address) + wordIndexes[index]);
+        }
+    }
+
+    /** Declares that no window will start before {@code eventTime}. */
+    void releaseBefore(long eventTime) {
+        minEventTime = eventTime;
+        pairIndex.shrinkIncrementally();
+    }
+
+    /** Reads a record in the order of {@link RowLayout#results}. */
+    void readResults(long[] words, int record, long windowEnd, FieldValue[] results) {
+        int resultIndex = 0;
+        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
+            results[resultIndex++].setNumber(words[record + CountRecords.getCountField(sizeIndex)], 0);
+        }
+        for (int index = 0; index < accumulators.length; index++) {
+            for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
+                accumulators[index].readResult(
+                        words,
+                        record + wordIndexes[index],
+                        sizeIndex,
+                        windowEnd - sizesMs[sizeIndex],
+                        results[resultIndex++]);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.gangway.operators.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.operators.format.DecodedEvent;
+import dev.gangway.operators.format.EventDecoder;
+import dev.gangway.operators.format.RuleFields;
+import dev.gangway.operators.pipeline.Jobs;
+import dev.gangway.protocol.job.Expression;
+import dev.gangway.protocol.job.ExpressionParser;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConditionTest {
+    private static final String EVENT = """
+            {"id": 1, "time": 0, "key": 1, "n": 5, "price": 12.50, "digits": "007", "name": "caf\\u00e9's", "flag": true,
+             "empty": null, "list": [1], "huge": 92233720368547758070, "a": {"b": {"c": 1e2}}, "a.b.d": 3}""";
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            n = 5 AND price = 12.5 AND price > n AND n >= 5 AND n <= 5 AND n <> 6 | true
+            n = '5.0' AND digits = 7 AND digits <> '7'                            | true
+            name = 'café''s' AND name > 'cafz'                                    | true
+            flag AND flag = TRUE AND NOT flag = FALSE                             | true
+            n IN (4, 5) AND n NOT IN (-5) AND n BETWEEN 5 AND 6                   | true
+            n NOT BETWEEN 5 AND 6 OR n IN (4, 6)                                  | false
+            empty IS NULL AND `absent` IS NULL AND list IS NOT NULL               | true
+            empty = 1 OR NOT empty = 1 OR name > 0 OR NOT name > 0 OR list = list | false
+            empty = 1 OR n = 5                                                    | true
+            NOT (empty = 1 AND n = 6)                                             | true
+            NOT (empty = 1 OR n = 6) OR n NOT IN (4, empty)                       | false
+            0.1 + 0.2 = 0.3 AND price * 2 - n = 20 AND -n < 0                     | true
+            9223372036854775807 + 1 > 9223372036854775807                         | true
+            0 - 9223372036854775807 - 2 < -9223372036854775807                    | true
+            9223372036854775807 * 10 = huge AND 9223372036854775807 > 0.5         | true
+            a.b.c = 100 AND a.b.d = 3 AND `a`.`b`.e IS NULL                       | true
+            n + empty IS NULL                                                     | true
+            """)
+    void followsSqlWithExactNumbers(String sql, boolean expected) {
+        Expression expression = ExpressionParser.parseCondition(sql);
+        JobSpec job = Jobs.createJob(
+                1,
+                1,
+                Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 1L)
+                        .replaceRules(new WindowRules(List.of(), expression, List.of(), null, List.of())));
+        byte[] value = EVENT.getBytes(UTF_8);
+        DecodedEvent event = EventDecoder.createDecoder(job).decodeValue(value, 0, value.length);
+
+        Condition condition =
+                new Condition(expression, RuleFields.collectFields(job).valuePaths());
+
+        assertThat(condition.isSatisfied(event.getValues())).isEqualTo(expected);
+        assertThat(ExpressionParser.parseCondition(expression.formatSql())).isEqualTo(expression);
+    }
+}

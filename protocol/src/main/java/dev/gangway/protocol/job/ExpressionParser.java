@@ -1,0 +1,173 @@
+package dev.gangway.protocol.job;
+
+import dev.gangway.protocol.job.Expression.Kind;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.BooleanValue;
+import net.sf.jsqlparser.expression.DoubleValue;
+import net.sf.jsqlparser.expression.LongValue;
+import net.sf.jsqlparser.expression.NotExpression;
+import net.sf.jsqlparser.expression.NullValue;
+import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.StringValue;
+import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
+import net.sf.jsqlparser.expression.operators.relational.Between;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+import net.sf.jsqlparser.parser.CCJSqlParser;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import net.sf.jsqlparser.parser.ParseException;
+import net.sf.jsqlparser.parser.StringProvider;
+import net.sf.jsqlparser.parser.Token;
+import net.sf.jsqlparser.parser.TokenMgrException;
+import net.sf.jsqlparser.schema.Column;
+
+/** Parses a SQL condition with JSqlParser, and converts the supported subset to an {@link Expression}. */
+public final class ExpressionParser {
+    private static final int MAX_LENGTH = 4096;
+    private static final String SYNTAX =
+            "a condition has fields, numbers, 'strings', TRUE, FALSE, + - *, = <> < <= > >=,"
+                    + " IN, BETWEEN, IS NULL, NOT, AND, OR and parentheses";
+
+    private ExpressionParser() {}
+
+    /** Throws {@link IllegalArgumentException} with the cause. */
+    public static Expression parseCondition(String text) {
+        if (text.isBlank() || text.length() > MAX_LENGTH) {
+            throw new IllegalArgumentException("expected a condition of 1 to " + MAX_LENGTH + " characters");
+        }
+        CCJSqlParser parser = new CCJSqlParser(new StringProvider(text));
+        try {
+            Object root = parser.Expression();
+            Token next = parser.getNextToken();
+            if (next.kind != CCJSqlParserConstants.EOF) {
+                throw new IllegalArgumentException("unexpected '" + next.image + "'; " + SYNTAX);
+            }
+            return convertCondition(root);
+        } catch (ParseException | TokenMgrException e) {
+            throw new IllegalArgumentException(
+                    "invalid syntax after column " + parser.token.endColumn + "; " + SYNTAX
+                            + ". A field whose name is a SQL keyword needs backticks",
+                    e);
+        } catch (StackOverflowError e) {
+            throw new IllegalArgumentException("the condition is nested too deeply", e);
+        }
+    }
+
+    private static Expression convertCondition(Object node) {
+        if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
+            return convertCondition(list.get(0));
+        } else if (node instanceof AndExpression and) {
+            return joinConditions(Kind.AND, and);
+        } else if (node instanceof OrExpression or) {
+            return joinConditions(Kind.OR, or);
+        } else if (node instanceof NotExpression not) {
+            return negateIf(true, convertCondition(not.getExpression()));
+        } else if (node instanceof IsNullExpression test) {
+            return negateIf(
+                    test.isNot() || test.isUseNotNull(),
+                    Expression.createOperation(Kind.IS_NULL, convertValue(test.getLeftExpression())));
+        } else if (node instanceof InExpression in
+                && in.getRightExpression() instanceof ParenthesedExpressionList<?> list
+                && !list.isEmpty()) {
+            List<Expression> alternatives = new ArrayList<>();
+            list.forEach(element -> alternatives.add(compareValues(Kind.EQUAL, in.getLeftExpression(), element)));
+            return negateIf(
+                    in.isNot(),
+                    list.size() == 1 ? alternatives.get(0) : new Expression(Kind.OR, "", List.copyOf(alternatives)));
+        } else if (node instanceof Between range && !range.isUsingSymmetric()) {
+            return negateIf(
+                    !range.isNot(),
+                    Expression.createOperation(
+                            Kind.OR,
+                            compareValues(Kind.LESS, range.getLeftExpression(), range.getBetweenExpressionStart()),
+                            compareValues(Kind.LESS, range.getBetweenExpressionEnd(), range.getLeftExpression())));
+        } else if (node instanceof BinaryExpression comparison) {
+            return convertComparison(comparison);
+        } else if (node instanceof Column) {
+            return compareValues(Kind.EQUAL, node, new BooleanValue(true));
+        }
+        throw createFailure(node);
+    }
+
+    /** A chain of one operator becomes one node, so that its length does not count as depth. */
+    private static Expression joinConditions(Kind kind, BinaryExpression node) {
+        return new Expression(
+                kind,
+                "",
+                Stream.of(node.getLeftExpression(), node.getRightExpression())
+                        .map(ExpressionParser::convertCondition)
+                        .flatMap(operand -> operand.kind() == kind ? operand.operands().stream() : Stream.of(operand))
+                        .toList());
+    }
+
+    private static Expression convertComparison(BinaryExpression node) {
+        Object left = node.getLeftExpression();
+        Object right = node.getRightExpression();
+        return switch (node.getStringExpression()) {
+            case "=" -> compareValues(Kind.EQUAL, left, right);
+            case "<>", "!=" -> negateIf(true, compareValues(Kind.EQUAL, left, right));
+            case "<" -> compareValues(Kind.LESS, left, right);
+            case ">" -> compareValues(Kind.LESS, right, left);
+            case ">=" -> negateIf(true, compareValues(Kind.LESS, left, right));
+            case "<=" -> negateIf(true, compareValues(Kind.LESS, right, left));
+            default -> throw createFailure(node);
+        };
+    }
+
+    private static Expression compareValues(Kind kind, Object left, Object right) {
+        return Expression.createOperation(kind, convertValue(left), convertValue(right));
+    }
+
+    private static Expression negateIf(boolean negates, Expression condition) {
+        return negates ? Expression.createOperation(Kind.NOT, condition) : condition;
+    }
+
+    private static Expression convertValue(Object node) {
+        if (node instanceof ParenthesedExpressionList<?> list && list.size() == 1) {
+            return convertValue(list.get(0));
+        } else if (node instanceof Column column && column.getArrayConstructor() == null) {
+            return convertField(column.getFullyQualifiedName());
+        } else if (node instanceof LongValue || node instanceof DoubleValue) {
+            return Expression.createLeaf(Kind.NUMBER, new BigDecimal(node.toString()).toString());
+        } else if (node instanceof StringValue string && string.getPrefix() == null) {
+            return Expression.createLeaf(Kind.STRING, string.getValue().replace("''", "'"));
+        } else if (node instanceof BooleanValue flag) {
+            return Expression.createLeaf(Kind.STRING, Boolean.toString(flag.getValue()));
+        } else if (node instanceof NullValue) {
+            throw new IllegalArgumentException("a comparison with NULL is never true; use IS NULL");
+        } else if (node instanceof SignedExpression signed && signed.getSign() == '-') {
+            return Expression.createOperation(
+                    Kind.SUBTRACT, Expression.createLeaf(Kind.NUMBER, "0"), convertValue(signed.getExpression()));
+        } else if (node instanceof BinaryExpression operation) {
+            Kind kind =
+                    switch (operation.getStringExpression()) {
+                        case "+" -> Kind.ADD;
+                        case "-" -> Kind.SUBTRACT;
+                        case "*" -> Kind.MULTIPLY;
+                        default -> throw createFailure(node);
+                    };
+            return Expression.createOperation(
+                    kind, convertValue(operation.getLeftExpression()), convertValue(operation.getRightExpression()));
+        }
+        throw createFailure(node);
+    }
+
+    private static Expression convertField(String name) {
+        if (name.contains("\"")) {
+            // In SQL this is a field, so a string in double quotes would silently match nothing.
+            throw new IllegalArgumentException(
+                    name + " is ambiguous; write a string in single quotes, or a field in backticks");
+        }
+        return Expression.createLeaf(Kind.FIELD, name.replace("`", ""));
+    }
+
+    private static IllegalArgumentException createFailure(Object node) {
+        return new IllegalArgumentException("'" + node + "' is not supported here; " + SYNTAX);
+    }
+}

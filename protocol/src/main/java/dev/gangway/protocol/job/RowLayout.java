@@ -1,0 +1,122 @@
+package dev.gangway.protocol.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a window stage's rows, in order: the key's, {@code window_end}, the results, and the included ones. It is
+ * the one definition of their names and types.
+ *
+ * @param results the counts and then each aggregate, with one element for each window size
+ */
+public record RowLayout(List<InputField> keyFields, List<Result> results, List<InputField> includedFields) {
+    public static final String WINDOW_END = "window_end";
+
+    /** A sum has 128 bits, and any other number 64. */
+    private static final int SUM_PRECISION = 38;
+
+    private static final int VALUE_PRECISION = 19;
+
+    /** A copy of an input field. {@code schema} has no null branch, and is null for JSON. */
+    public record InputField(String name, @Nullable Schema schema) {}
+
+    public record Result(String name, WindowRules.Function function, int scale) {
+        public boolean isNullable() {
+            return function == WindowRules.Function.MIN || function == WindowRules.Function.MAX;
+        }
+
+        /** Whether its Avro type is a decimal, and not a long. */
+        public boolean isDecimal() {
+            return function == WindowRules.Function.SUM || scale > 0;
+        }
+    }
+
+    /** Requires that the input's schema has every field of {@code window}. */
+    public static RowLayout createLayout(JobSpec job, JobSpec.Window window) {
+        String schemaText = job.source().schema();
+        Schema input = schemaText == null || job.source().format() == JobSpec.Format.JSON
+                ? null
+                : AvroSchemas.parseSchema(schemaText);
+        List<Result> results = new ArrayList<>();
+        window.countFields().forEach(name -> results.add(new Result(name, WindowRules.Function.COUNT, 0)));
+        for (WindowRules.Aggregate aggregate : window.rules().aggregates()) {
+            int scale = findScale(input, aggregate);
+            for (String countField : window.countFields()) {
+                String name = aggregate.name() + countField.substring(countField.indexOf('_'));
+                results.add(new Result(name, aggregate.function(), scale));
+            }
+        }
+        return new RowLayout(
+                copyFields(input, window.listKeyFields()),
+                results,
+                copyFields(input, window.rules().includedFields()));
+    }
+
+    private static int findScale(@Nullable Schema input, WindowRules.Aggregate aggregate) {
+        if (aggregate.scale() != null) {
+            return aggregate.scale();
+        }
+        return input != null
+                        && aggregate.function().readsNumber()
+                        && requireField(input, requireNonNull(aggregate.field()))
+                                        .getLogicalType()
+                                instanceof LogicalTypes.Decimal decimal
+                ? decimal.getScale()
+                : 0;
+    }
+
+    /** An Avro name has no dots. */
+    private static List<InputField> copyFields(@Nullable Schema input, List<String> paths) {
+        return paths.stream()
+                .map(path -> input == null
+                        ? new InputField(path, null)
+                        : new InputField(path.replace('.', '_'), requireField(input, path)))
+                .toList();
+    }
+
+    private static Schema requireField(Schema input, String path) {
+        return requireNonNull(AvroSchemas.findFieldType(input, path), path);
+    }
+
+    /** The scale of the aggregate with the index {@code aggregateIndex} in {@code window}. */
+    public int getScale(JobSpec.Window window, int aggregateIndex) {
+        return results.get((1 + aggregateIndex) * window.sizesMs().size()).scale;
+    }
+
+    public List<String> listNames() {
+        return Stream.of(
+                        keyFields.stream().map(InputField::name),
+                        Stream.of(WINDOW_END),
+                        results.stream().map(Result::name),
+                        includedFields.stream().map(InputField::name))
+                .flatMap(names -> names)
+                .toList();
+    }
+
+    /** Requires Avro input. */
+    public Schema buildAvroSchema() {
+        List<Schema.Field> fields = new ArrayList<>();
+        keyFields.forEach(field -> fields.add(new Schema.Field(field.name, requireNonNull(field.schema))));
+        fields.add(new Schema.Field(WINDOW_END, Schema.create(Schema.Type.LONG)));
+        for (Result result : results) {
+            int precision = result.function == WindowRules.Function.SUM ? SUM_PRECISION : VALUE_PRECISION;
+            Schema type = result.isDecimal()
+                    ? LogicalTypes.decimal(precision, result.scale).addToSchema(Schema.create(Schema.Type.BYTES))
+                    : Schema.create(Schema.Type.LONG);
+            fields.add(new Schema.Field(result.name, result.isNullable() ? addNullBranch(type) : type));
+        }
+        includedFields.forEach(
+                field -> fields.add(new Schema.Field(field.name, addNullBranch(requireNonNull(field.schema)))));
+        return Schema.createRecord("WindowCounts", null, "dev.gangway", false, fields);
+    }
+
+    private static Schema addNullBranch(Schema type) {
+        return Schema.createUnion(Schema.create(Schema.Type.NULL), type);
+    }
+}

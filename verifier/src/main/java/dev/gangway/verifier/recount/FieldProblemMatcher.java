@@ -1,0 +1,106 @@
+package dev.gangway.verifier.recount;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs the canonical copies whose fields a window stage cannot use with their exception rows of one reason,
+ * in either order of arrival. Thread-safe. */
+final class FieldProblemMatcher {
+    /** {@code eventHash} identifies the id and the effective time, which all copies that could be canonical share. */
+    private record Entry(long eventHash, List<String> texts) {}
+
+    /** Unmatched entries by the input record's location. */
+    private static final class Entries {
+        final Map<Long, Entry> byLocation = new TreeMap<>();
+
+        /** Only those that an entry of another copy may match. */
+        final Map<Long, Long> locationsByEvent = new HashMap<>();
+
+        /** Returns false if the location already had an entry. */
+        boolean addEntry(long location, Entry entry, boolean matchesOtherCopies) {
+            if (matchesOtherCopies) {
+                locationsByEvent.put(entry.eventHash, location);
+            }
+            return byLocation.put(location, entry) == null;
+        }
+
+        @Nullable
+        Entry removeEntry(long location, long eventHash, boolean matchesOtherCopies) {
+            long found = matchesOtherCopies && !byLocation.containsKey(location)
+                    ? locationsByEvent.getOrDefault(eventHash, location)
+                    : location;
+            Entry entry = byLocation.remove(found);
+            if (entry != null) {
+                locationsByEvent.remove(entry.eventHash, found);
+            }
+            return entry;
+        }
+    }
+
+    /** The texts of an expected entry are its fields, and a received one has its detail. */
+    private final Entries expected = new Entries();
+
+    private final Entries received = new Entries();
+    private final String topic;
+    private final String reason;
+    private final Violations violations;
+
+    FieldProblemMatcher(String topic, Reason reason, Violations violations) {
+        this.reason = reason.getText();
+        this.topic = topic;
+        this.violations = violations;
+    }
+
+    /** If the record {@code isAmbiguous}, it may have been late, and then the row names another copy of its event. */
+    synchronized void addExpectedRow(long location, long eventHash, boolean isAmbiguous, List<String> fields) {
+        Entry row = received.removeEntry(location, eventHash, isAmbiguous);
+        if (row == null) {
+            expected.addEntry(location, new Entry(eventHash, fields), isAmbiguous);
+        } else {
+            checkDetail(location, fields, row.texts.get(0));
+        }
+    }
+
+    synchronized void addReceivedRow(long location, long eventHash, String detail) {
+        Entry copy = expected.removeEntry(location, eventHash, true);
+        if (copy != null) {
+            checkDetail(location, copy.texts, detail);
+        } else if (!received.addEntry(location, new Entry(eventHash, List.of(detail)), true)) {
+            reportRecord(Violation.DUPLICATE_ROW, location, "has two " + reason + " rows");
+        }
+    }
+
+    synchronized long getMissingCount() {
+        return expected.byLocation.size();
+    }
+
+    /** Without {@code knowsAllStages}, an unmatched row may belong to another stage or share. */
+    synchronized void reportUnmatchedRows(boolean knowsAllStages) {
+        expected.byLocation.forEach((location, copy) ->
+                reportRecord(Violation.MISSING_EXCEPTION, location, "has no " + reason + " row for " + copy.texts));
+        if (knowsAllStages) {
+            received.byLocation
+                    .keySet()
+                    .forEach(location -> reportRecord(
+                            Violation.WRONG_EXCEPTION,
+                            location,
+                            "has a " + reason + " row, but is complete, not canonical or already reported"));
+        }
+    }
+
+    private void checkDetail(long location, List<String> fields, String detail) {
+        if (!fields.stream().allMatch(detail::contains)) {
+            reportRecord(
+                    Violation.WRONG_EXCEPTION,
+                    location,
+                    "lacks " + fields + ", which its " + reason + " row does not name");
+        }
+    }
+
+    private void reportRecord(Violation kind, long location, String problem) {
+        violations.addViolation(kind, topic, () -> "input " + Locations.describeLocation(location) + " " + problem);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.gangway.verifier.recount;
+
+import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.format.KeyHash;
+import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.format.Scalars;
+import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.Rules;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Derives what one window stage receives from a decoded event.
+ *
+ * <p>A stage with rules adds longs to a candidate: a bit mask of the fields that it cannot use, the hash of the included
+ * fields, and a value for each aggregate. A value is 1 for a count, a key's hash for a distinct count, and otherwise
+ * the unscaled number.
+ */
+final class RuleInput {
+    static final int PROBLEMS = 0;
+    static final int INCLUDED_HASH = 1;
+    static final int VALUES = 2;
+    static final long NO_VALUE = Long.MIN_VALUE;
+
+    private static final int MAX_KEY_BYTES = 256;
+
+    private final Job.Window window;
+    private final RecordDecoder decoder;
+    private final KeyHash[] keyParts;
+    private final boolean hasRules;
+
+    RuleInput(Job.Window window, RecordDecoder decoder) {
+        this.window = window;
+        this.decoder = decoder;
+        hasRules = window.hasRules();
+        keyParts = window.listKeyFields().stream().map(decoder::getKey).toArray(KeyHash[]::new);
+    }
+
+    /** The number of longs that the stage adds to a candidate. */
+    static int countLongs(Job.Window window) {
+        return window.hasRules() ? VALUES + window.rules().aggregates().size() : 0;
+    }
+
+    /** The index in a candidate of the first long of {@code stage}, which may be the number of stages. */
+    static int findStart(Job job, int stage) {
+        return Candidates.WINDOW_KEYS
+                + job.windows().size()
+                + job.windows().stream()
+                        .limit(stage)
+                        .mapToInt(RuleInput::countLongs)
+                        .sum();
+    }
+
+    /** The fields that {@code problems} marks as having no key, or else as having an invalid value. */
+    static List<String> listFields(Job.Window window, long problems, Reason reason) {
+        List<String> fields = new ArrayList<>(window.listKeyFields());
+        int keyCount = fields.size();
+        window.rules().aggregates().forEach(aggregate -> fields.add(aggregate.field()));
+        fields.addAll(window.rules().includedFields());
+        return IntStream.range(0, fields.size())
+                .filter(bit -> (problems >>> bit & 1) != 0 && (bit < keyCount) == (reason == Reason.MISSING_KEY))
+                .mapToObj(fields::get)
+                .toList();
+    }
+
+    static long hashKey(KeyHash[] parts) {
+        long hash = parts[0].getHigh();
+        for (int index = 1; index < parts.length; index++) {
+            hash = Hashes.hashPair(hash, parts[index].getHigh());
+        }
+        return hash;
+    }
+
+    /** A value that no row can include counts as null. */
+    static long hashIncludedFields(RecordDecoder decoder, List<String> names) {
+        long hash = 0;
+        for (String name : names) {
+            Object value = decoder.getValue(name);
+            hash = Hashes.hashPair(hash, Scalars.hashScalar(Scalars.canInclude(value) ? value : null));
+        }
+        return hash;
+    }
+
+    /** Fills the stage's longs from {@code start}. Returns the key's hash, or {@link Candidates#MISSING_KEY} if the stage skips the event. */
+    long encodeEvent(long[] entry, int start) {
+        if (!hasRules) {
+            return keyParts[0].isPresent() ? keyParts[0].getHigh() : Candidates.MISSING_KEY;
+        }
+        Rules rules = window.rules();
+        boolean isSelected = rules.where().isSatisfied(decoder::getValue);
+        entry[start + PROBLEMS] = isSelected ? findKeyProblems() : 0;
+        if (!isSelected || entry[start + PROBLEMS] != 0) {
+            return Candidates.MISSING_KEY;
+        }
+        long bit = 1L << keyParts.length;
+        for (int index = 0; index < rules.aggregates().size(); index++, bit <<= 1) {
+            Rules.Aggregate aggregate = rules.aggregates().get(index);
+            boolean isRead = aggregate.where().isSatisfied(decoder::getValue);
+            long value = isRead ? readValue(aggregate) : NO_VALUE;
+            entry[start + VALUES + index] = value;
+            if (isRead && value == NO_VALUE && decoder.getValue(aggregate.field()) != null) {
+                entry[start + PROBLEMS] |= bit;
+            }
+        }
+        for (String field : rules.includedFields()) {
+            entry[start + PROBLEMS] |= Scalars.canInclude(decoder.getValue(field)) ? 0 : bit;
+            bit <<= 1;
+        }
+        entry[start + INCLUDED_HASH] = hashIncludedFields(decoder, rules.includedFields());
+        return hashKey(keyParts);
+    }
+
+    private long findKeyProblems() {
+        long problems = 0;
+        int byteCount = 0;
+        for (int index = 0; index < keyParts.length; index++) {
+            problems |= keyParts[index].isPresent() ? 0 : 1L << index;
+            byteCount += keyParts[index].getPartBytes();
+        }
+        boolean isTooLong = problems == 0 && keyParts.length > 1 && byteCount > MAX_KEY_BYTES;
+        return isTooLong ? (1L << keyParts.length) - 1 : problems;
+    }
+
+    private long readValue(Rules.Aggregate aggregate) {
+        if (aggregate.operation() == Rules.Operation.COUNT) {
+            return 1;
+        } else if (aggregate.operation() == Rules.Operation.COUNT_DISTINCT) {
+            KeyHash key = decoder.getKey(aggregate.field());
+            return key.isPresent() ? key.getHigh() : NO_VALUE;
+        }
+        BigDecimal number = Scalars.readNumber(decoder.getValue(aggregate.field()));
+        try {
+            return number == null
+                    ? NO_VALUE
+                    : number.movePointRight(aggregate.scale()).longValueExact();
+        } catch (ArithmeticException e) {
+            return NO_VALUE;
+        }
+    }
+}
