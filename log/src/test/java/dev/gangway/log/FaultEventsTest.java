@@ -233,8 +233,15 @@ class FaultEventsTest {
     }
 
     @Test
-    void failedFollowerIsNoFault() {
+    void silentNodeThatLeadsNothingIsAFault() {
         cluster.getHost("log2").cutPower();
+
+        assertThat(getLast(pollReports(5_000)).ongoing()).containsExactly(SILENT_NODE);
+    }
+
+    @Test
+    void killedNodeThatLeadsNothingIsNoFault() {
+        cluster.getHost("log2").killProcess();
 
         assertThat(pollReports(5_000)).isEmpty();
     }

@@ -43,7 +43,8 @@ class ProducerTest {
 
         assertThat(produceBatch(0, 0, 2)).isEqualTo(first);
         assertThat(produceBatch(0, 6, 1).baseOffset()).isEqualTo(49);
-        assertThat(produceBatch(0, 0, 2).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(produceBatch(0, 0, 2).status()).isEqualTo(Status.DUPLICATE_SEQUENCE);
+        assertThat(produceBatch(0, 8, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
     }
 
     @Test
@@ -90,6 +91,7 @@ class ProducerTest {
         ProduceResult first = produceBatch(0, 9, 1);
         assertThat(first.baseOffset()).isEqualTo(44);
         assertThat(produceBatch(0, 9, 1)).isEqualTo(first);
+        assertThat(produceBatch(0, 8, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
         assertThat(produceBatch(0, 11, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
         assertThat(cluster.produceBatch(3, 0, TestBatches.createBatch(7, 0, 1, 1, 0, 0, 0))
                         .status())

@@ -20,8 +20,8 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether the log may be keeping the producers of an input topic waiting. A stock producer that waits for one
- * shard fills its buffer and then blocks for all, so every shard of the topic counts, whichever node leads it. A failed
- * node that leads nothing does not.
+ * shard fills its buffer and then blocks for all, so every shard of the topic counts, whichever node leads it. Every silent
+ * node counts too, since a client may wait for its metadata or its producer id from any node.
  */
 public final class FaultDetector {
     static final long NO_SILENCE = Long.MAX_VALUE;
@@ -30,9 +30,6 @@ public final class FaultDetector {
     private static final long VANISHED_MEMORY_MS = 300_000;
 
     private static final long RELAY_PERIOD_MS = 150;
-
-    /** Clients may still send to a node that lost a shard this long before its silence began. */
-    private static final long STALE_LEADER_MS = 3_000;
 
     /** A shard that is without a leader for longer is not about to get one. */
     private static final long FAILOVER_LIMIT_MS = 3_000;
@@ -43,7 +40,7 @@ public final class FaultDetector {
     private final Map<Integer, InputShard> shardsById = new TreeMap<>();
     private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
     private final Map<String, PeerPresence> peersById = new TreeMap<>();
-    /** The topics with an unavailable shard or a silent former leader, as of the last tick. */
+    /** The topics with an unavailable shard or a silent node, as of the last tick. */
     private List<Integer> blockedTopicIds = List.of();
 
     private Runnable rejoinListener = () -> {};
@@ -88,7 +85,7 @@ public final class FaultDetector {
                 .collect(Collectors.toSet());
         peersById.forEach((peerId, peer) -> {
             if (!peerIds.contains(peerId)) {
-                recordVanishing(peerId, peer);
+                recordVanishing(peer);
             }
         });
         peersById.keySet().retainAll(peerIds);
@@ -113,7 +110,6 @@ public final class FaultDetector {
             if (shard != null && !shard.leader.equals(info.leader())) {
                 if (!shard.leader.isEmpty()) {
                     getTopic(shard.topicId).recordFault(Fault.LEADER_CHANGE, nowMs);
-                    getTopic(shard.topicId).deposedTimesMs.put(shard.leader, runningMs);
                 }
                 shard.leader = info.leader();
             }
@@ -160,9 +156,9 @@ public final class FaultDetector {
             return;
         }
         if (!peer.isSameProcess(report)) {
-            recordVanishing(peerId, peer);
+            recordVanishing(peer);
         }
-        recordAnswer(peerId, peer, report);
+        recordAnswer(peer, report);
         report.availableShardIds().forEach(shardId -> markAvailable(shardId, peerId));
         for (int shardId : report.relayedShardIds()) {
             InputShard shard = shardsById.get(shardId);
@@ -183,7 +179,7 @@ public final class FaultDetector {
         }
     }
 
-    private void recordAnswer(String peerId, PeerPresence peer, NodeReport report) {
+    private void recordAnswer(PeerPresence peer, NodeReport report) {
         long runningMs = pauses.getRunningTimeMs();
         if (peer.getSilenceMs(runningMs) <= RECONNECT_THRESHOLD_MS) {
             peer.recordAnswer(report, runningMs);
@@ -192,8 +188,7 @@ public final class FaultDetector {
         boolean isolated = peer.isSameProcess(report)
                 && peersById.values().stream().noneMatch(other -> other.isAnswering(runningMs));
         List<Integer> waitingTopicIds = topicsById.keySet().stream()
-                .filter(topicId -> getUnavailableMs(topicId) > 0
-                        || findSilenceAsFormerLeaderMs(getTopic(topicId), peerId) != NO_SILENCE)
+                .filter(topicId -> getUnavailableMs(topicId) > 0 || peer.isSilent(runningMs))
                 .toList();
         if (peer.recordAnswer(report, runningMs) > RECONNECT_THRESHOLD_MS) {
             waitingTopicIds.forEach(topicId -> getTopic(topicId).recordFault(Fault.RECONNECT, getTimeMs()));
@@ -208,28 +203,25 @@ public final class FaultDetector {
             return;
         }
         if (refused) {
-            recordVanishing(peerId, peer);
+            recordVanishing(peer);
         }
         peer.recordEnd(pauses.getRunningTimeMs());
     }
 
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
-    private void recordVanishing(String peerId, PeerPresence peer) {
+    private void recordVanishing(PeerPresence peer) {
         long runningMs = pauses.getRunningTimeMs();
-        if (!peer.mayHaveVanished(runningMs)) {
-            return;
-        }
-        for (InputShard shard : shardsById.values()) {
-            TopicFaults topic = getTopic(shard.topicId);
-            if (shard.leader.equals(peerId) || findSilenceAsFormerLeaderMs(topic, peerId) != NO_SILENCE) {
-                topic.vanishedMs = Math.max(topic.vanishedMs, runningMs - peer.getSilenceMs(runningMs));
-            }
+        if (peer.mayHaveVanished(runningMs)) {
+            topicsById
+                    .values()
+                    .forEach(topic ->
+                            topic.vanishedMs = Math.max(topic.vanishedMs, runningMs - peer.getSilenceMs(runningMs)));
         }
     }
 
     /** Returns false if an earlier refusal stands for this one. */
     public boolean recordRefusal(NodeReport.Refusal refusal) {
-        return getTopic(refusal.topicId()).recordRefusal(refusal.noSpace(), getTimeMs());
+        return getTopic(refusal.topicId()).recordRefusal(refusal.noSpace(), refusal.ageMs(), getTimeMs());
     }
 
     private void markAvailable(int shardId, String senderId) {
@@ -264,11 +256,6 @@ public final class FaultDetector {
         return false;
     }
 
-    /** After a restart of all replicas, no node knows which ones led the topic before. */
-    void assumeAllPeersLed(TopicFaults topic) {
-        peersById.keySet().forEach(peerId -> topic.deposedTimesMs.putIfAbsent(peerId, pauses.getRunningTimeMs()));
-    }
-
     boolean isOtherTopicBlocked(int topicId) {
         return blockedTopicIds.size() > (blockedTopicIds.contains(topicId) ? 1 : 0);
     }
@@ -294,7 +281,7 @@ public final class FaultDetector {
                 : 0;
     }
 
-    /** The shortest silence of a former leader of the topic that this node or a peer knows, or {@code NO_SILENCE}. */
+    /** The shortest silence of a node that this node or a peer knows, or {@code NO_SILENCE}. */
     long findSilenceMs(TopicFaults topic) {
         long runningMs = pauses.getRunningTimeMs();
         long shortestMs = findObservedSilenceMs(topic);
@@ -310,23 +297,18 @@ public final class FaultDetector {
     private long findObservedSilenceMs(TopicFaults topic) {
         long runningMs = pauses.getRunningTimeMs();
         long shortestMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
-        for (String peerId : topic.deposedTimesMs.keySet()) {
-            shortestMs = Math.min(shortestMs, findSilenceAsFormerLeaderMs(topic, peerId));
+        for (Map.Entry<String, PeerPresence> peer : peersById.entrySet()) {
+            if (peer.getValue().isSilent(runningMs) && !leadsAvailableShard(peer.getKey(), runningMs)) {
+                shortestMs = Math.min(shortestMs, peer.getValue().getSilenceMs(runningMs));
+            }
         }
         return shortestMs;
     }
 
-    private long findSilenceAsFormerLeaderMs(TopicFaults topic, String peerId) {
-        Long deposedMs = topic.deposedTimesMs.get(peerId);
-        PeerPresence peer = peersById.get(peerId);
-        if (deposedMs == null || peer == null) {
-            return NO_SILENCE;
-        }
-        long runningMs = pauses.getRunningTimeMs();
-        long silenceMs = peer.getSilenceMs(runningMs);
-        return peer.isSilent(runningMs) && runningMs - deposedMs - STALE_LEADER_MS <= silenceMs
-                ? silenceMs
-                : NO_SILENCE;
+    /** If other nodes still hear a silent peer, only the link to it is broken. */
+    private boolean leadsAvailableShard(String peerId, long runningMs) {
+        return shardsById.values().stream()
+                .anyMatch(shard -> shard.leader.equals(peerId) && getUnavailableMs(shard, getTimeMs(), runningMs) == 0);
     }
 
     /** What is recorded for an unknown topic is discarded. */

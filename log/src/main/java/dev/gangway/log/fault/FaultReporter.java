@@ -48,7 +48,6 @@ public final class FaultReporter {
         }
         if (restarted) {
             pendingFaults.add(Fault.RECONNECT);
-            detector.assumeAllPeersLed(topic);
         }
     }
 
@@ -131,6 +130,7 @@ public final class FaultReporter {
         long delayMs = Math.max(
                 Math.max(pauseMs, ongoing.contains(Fault.DELAY) ? stalledMs : 0),
                 occurred.contains(Fault.UNAVAILABLE) ? topic.unavailableMs : unavailableMs);
+        delayMs = Math.max(delayMs, occurred.contains(Fault.REFUSAL) ? topic.refusedAgeMs : 0);
         return new FaultReport(ongoing, occurred, irregular, delayMs, silenceMs == NO_SILENCE ? 0 : silenceMs);
     }
 

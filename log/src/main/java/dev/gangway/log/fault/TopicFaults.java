@@ -16,17 +16,17 @@ final class TopicFaults {
     /** Above the largest retry backoff of stock clients, so that a lack of space is one fault while they retry. */
     private static final long NO_SPACE_MEMORY_MS = 1_500;
 
-    /** The running time at which each node last lost the leadership of a shard. */
-    final Map<String, Long> deposedTimesMs = new HashMap<>();
-
-    /** The running time at which a former leader fell silent, by the peer that reports it. A restarted node has only these. */
+    /** The running time at which a node fell silent, by the peer that reports it. A restarted node has only these. */
     final Map<String, Long> silenceStartsByReporterMs = new HashMap<>();
 
-    /** The running time of the last answer of a leader that vanished. Clients may still wait on its connections. */
+    /** The running time of the last answer of a node that vanished. Clients may still wait on its connections. */
     long vanishedMs = Long.MIN_VALUE;
 
     /** The duration of the last unavailability that has ended. */
     long unavailableMs;
+
+    /** The age of the batch in the last recorded refusal. */
+    long refusedAgeMs;
 
     boolean written;
 
@@ -38,11 +38,13 @@ final class TopicFaults {
     }
 
     /** Returns false if an earlier refusal stands for this one. */
-    boolean recordRefusal(boolean noSpace, long nowMs) {
+    boolean recordRefusal(boolean noSpace, long ageMs, long nowMs) {
         Fault fault = noSpace ? Fault.NO_SPACE : Fault.REFUSAL;
-        if (hasOccurredSince(fault, nowMs - REFUSAL_INTERVAL_MS)) {
+        boolean isRepeated = hasOccurredSince(fault, nowMs - REFUSAL_INTERVAL_MS);
+        if (isRepeated && (noSpace || ageMs <= refusedAgeMs + REFUSAL_INTERVAL_MS)) {
             return false;
         }
+        refusedAgeMs = noSpace ? refusedAgeMs : ageMs;
         recordFault(fault, nowMs);
         return true;
     }

@@ -41,6 +41,8 @@ public final class ProducerTable {
     public enum Verdict {
         NEXT,
         DUPLICATE,
+        /** A duplicate whose offset the table no longer has. */
+        OLD_DUPLICATE,
         OUT_OF_ORDER,
         /** The producer has no batch in the partition, and does not start at sequence 0. */
         UNKNOWN_PRODUCER,
@@ -50,6 +52,7 @@ public final class ProducerTable {
     /** Offset and append time are those of the first copy of a {@code DUPLICATE}, and otherwise -1. */
     public record SequenceCheck(Verdict verdict, long baseOffset, long appendTimeMs) {
         static final SequenceCheck NEXT = new SequenceCheck(Verdict.NEXT, -1, -1);
+        static final SequenceCheck OLD_DUPLICATE = new SequenceCheck(Verdict.OLD_DUPLICATE, -1, -1);
         static final SequenceCheck OUT_OF_ORDER = new SequenceCheck(Verdict.OUT_OF_ORDER, -1, -1);
         static final SequenceCheck UNKNOWN_PRODUCER = new SequenceCheck(Verdict.UNKNOWN_PRODUCER, -1, -1);
         static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);

@@ -11,8 +11,11 @@ import io.netty.buffer.ByteBuf;
  * half, base offset, and append time. An append allocates nothing.
  */
 final class SequenceWindow {
-    /** A Kafka producer has at most this many batches of a partition in flight. */
+    /** A Kafka producer has at most this many batches in flight on one connection. */
     private static final int MAX_BATCH_COUNT = 5;
+
+    /** In the stored batch count. */
+    private static final int COMPLETE_FLAG = 0x40;
 
     private static final int FIELD_COUNT = 3;
 
@@ -23,6 +26,9 @@ final class SequenceWindow {
 
     /** The batches of {@link #producerEpoch}, including those that the ring has dropped. */
     private long batchCount;
+
+    /** Whether the log has accepted every sequence of {@link #producerEpoch} from 0 on. */
+    private boolean complete;
 
     SequenceCheck checkSequence(short batchEpoch, int baseSequence, int nextSequence) {
         if (batchEpoch != producerEpoch) {
@@ -40,7 +46,10 @@ final class SequenceWindow {
                 return new SequenceCheck(Verdict.DUPLICATE, fields[index + 1], fields[index + 2]);
             }
         }
-        return SequenceCheck.OUT_OF_ORDER;
+        // While batches wait for a silent leader, a client sends later ones to its successor, which fill the ring.
+        int oldestSequence = (int) (fields[getFieldIndex(getFirstBatchNumber())] >>> Integer.SIZE);
+        boolean isOlder = ((oldestSequence - nextSequence) & Integer.MAX_VALUE) < Integer.MAX_VALUE / 2;
+        return complete && isOlder ? SequenceCheck.OLD_DUPLICATE : SequenceCheck.OUT_OF_ORDER;
     }
 
     void addBatch(short batchEpoch, int baseSequence, int nextSequence, long baseOffset, long appendTimeMs) {
@@ -48,6 +57,7 @@ final class SequenceWindow {
             producerEpoch = batchEpoch;
             batchCount = 0;
         }
+        complete = batchCount == 0 ? baseSequence == 0 : complete;
         int index = getFieldIndex(batchCount++);
         fields[index] = packSequences(baseSequence, nextSequence);
         fields[index + 1] = baseOffset;
@@ -61,14 +71,17 @@ final class SequenceWindow {
     static SequenceWindow readFrom(ByteBuf input) {
         SequenceWindow window = new SequenceWindow();
         short producerEpoch = input.readShort();
-        for (int count = input.readByte(); count > 0; count--) {
+        int countAndFlag = input.readByte();
+        for (int count = countAndFlag & ~COMPLETE_FLAG; count > 0; count--) {
             window.addBatch(producerEpoch, input.readInt(), input.readInt(), input.readLong(), input.readLong());
         }
+        window.complete = (countAndFlag & COMPLETE_FLAG) != 0;
         return window;
     }
 
     void writeTo(ByteBuf output) {
-        output.writeShort(producerEpoch).writeByte((int) (batchCount - getFirstBatchNumber()));
+        output.writeShort(producerEpoch)
+                .writeByte((int) (batchCount - getFirstBatchNumber()) | (complete ? COMPLETE_FLAG : 0));
         for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
             int index = getFieldIndex(batchNumber);
             output.writeLong(fields[index]).writeLong(fields[index + 1]).writeLong(fields[index + 2]);

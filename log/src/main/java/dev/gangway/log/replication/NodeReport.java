@@ -21,10 +21,14 @@ public record NodeReport(
      * A topic that has had a record.
      *
      * @param irregularForMs for how much longer the topic counts as having an irregular producer
-     * @param silenceMs the shortest silence of a former leader that the sender has observed, or {@link Long#MAX_VALUE}
+     * @param silenceMs the shortest silence of a node that the sender has observed, or {@link Long#MAX_VALUE}
      */
     public record WrittenTopic(int topicId, long irregularForMs, long silenceMs) {}
 
-    /** A node has refused a batch, because it lacks space or else because it is not the serving leader. */
-    public record Refusal(int topicId, boolean noSpace) {}
+    /**
+     * A node has refused a batch, because it lacks space or else because it is not the serving leader.
+     *
+     * @param ageMs for how long the batch has existed, by its producer's timestamp
+     */
+    public record Refusal(int topicId, boolean noSpace, long ageMs) {}
 }

@@ -115,6 +115,8 @@ final class InputWriter {
                 case UNKNOWN_PRODUCER -> answers.add(new Answer(batch.callback(), createRefusal(Status.NOT_LEADER)));
                 case OUT_OF_ORDER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
+                case OLD_DUPLICATE ->
+                    answers.add(new Answer(batch.callback(), createRefusal(Status.DUPLICATE_SEQUENCE)));
                 case STALE_EPOCH ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.STALE_PRODUCER_EPOCH)));
                 case DUPLICATE ->

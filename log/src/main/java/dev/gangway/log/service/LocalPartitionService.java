@@ -10,6 +10,8 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +94,13 @@ final class LocalPartitionService implements PartitionService {
     }
 
     private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
-        services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE));
+        long nowMs = node.getLoop().getCurrentTimeMs();
+        long createdMs = batches.stream()
+                .map(ProducedBatch::data)
+                .mapToLong(data -> data.getLong(data.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET))
+                .reduce(nowMs, Math::min);
+        long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
+        services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs));
         batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 

@@ -67,6 +67,8 @@ public interface PartitionService {
         /** Retriable: input has used its share of the disk. */
         NO_SPACE,
         OUT_OF_ORDER_SEQUENCE,
+        /** The batch is stored, at an unknown offset. Clients report success. */
+        DUPLICATE_SEQUENCE,
         STALE_PRODUCER_EPOCH,
         OFFSET_OUT_OF_RANGE
     }

@@ -59,7 +59,10 @@ final class FaultHolds {
         }
         for (Fault fault : FAULTS) {
             if (report.containsFault(fault) && findOngoingHold(fault) == null) {
-                addHold(new Hold(fault, startMs, timeMs));
+                addHold(new Hold(
+                        fault,
+                        fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs,
+                        timeMs));
             }
         }
         for (Hold hold : holds) {
@@ -69,6 +72,12 @@ final class FaultHolds {
             }
         }
         lastReportMs = timeMs;
+    }
+
+    /** When the refused batch was created. A node that resumes may refuse its backlog for longer than any wait. */
+    private long findCreationMs(FaultReport report, long timeMs) {
+        long creationMs = timeMs - report.delayMs();
+        return report.delayMs() < FaultReport.MAX_DELAY_MS ? creationMs : Math.min(creationMs, getEarliestStartMs());
     }
 
     /** A fault that ends or explains an ongoing one concerns the same waiting producers, so it takes over its start. */

@@ -63,6 +63,21 @@ class FaultHoldTest extends PartitionDriver {
         assertHeldAt(nowMs - 2000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000", "40000"})
+    void refusalsOfABacklogKeepTheWatermarkBeforeIt(long pauseMs) {
+        flags = 0;
+        reportOngoingFaults(SILENT_NODE);
+        advanceTime(pauseMs);
+        for (int count = 0; count < 6; count++) {
+            reportFaults(1, new FaultReport(Set.of(), Set.of(REFUSAL), false, nowMs + 1 - startMs, 0));
+            advanceTime(999);
+        }
+        assertHeldAt(startMs);
+        advanceTime(1600);
+        assertFollowsClock();
+    }
+
     @Test
     void waitDoesNotElapseDuringALaterUnavailability() {
         reportPastFaults(500, LEADER_CHANGE);

@@ -11,7 +11,7 @@ public enum Fault {
     REFUSAL,
     /** Batches are being refused for lack of disk space. */
     NO_SPACE,
-    /** A former leader neither answers nor closes its connections, so clients wait for their request timeout. */
+    /** A node neither answers nor closes its connections, so clients wait for their request timeout. */
     SILENT_NODE,
     /** A node that producers need is back from a restart or a network partition. */
     RECONNECT,

@@ -13,12 +13,14 @@ import java.util.Set;
  * @param occurred the faults that ended since the previous report, which may not have listed them
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
  *     reader may never have seen
- * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}
+ * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}, or age of a batch with a {@code REFUSAL}
  * @param silenceMs for {@code SILENT_NODE}, the shortest silence of such a node
  */
 @SuppressWarnings("EnumOrdinal") // The stored form of a fault is its position.
 public record FaultReport(
         Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
+    public static final long MAX_DELAY_MS = Short.MAX_VALUE;
+
     private static final int OCCURRED_SHIFT = 10;
     private static final int IRREGULAR_SHIFT = 20;
     private static final int DELAY_SHIFT = 21;
@@ -33,7 +35,7 @@ public record FaultReport(
         return encodeFaults(ongoing)
                 | encodeFaults(occurred) << OCCURRED_SHIFT
                 | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
-                | Math.min(delayMs, Short.MAX_VALUE) << DELAY_SHIFT
+                | Math.min(delayMs, MAX_DELAY_MS) << DELAY_SHIFT
                 | Math.min(silenceMs, MAX_SILENCE_MS) << SILENCE_SHIFT;
     }
 
@@ -42,7 +44,7 @@ public record FaultReport(
                 decodeFaults(bits),
                 decodeFaults(bits >>> OCCURRED_SHIFT),
                 (bits >>> IRREGULAR_SHIFT & 1) != 0,
-                bits >>> DELAY_SHIFT & Short.MAX_VALUE,
+                bits >>> DELAY_SHIFT & MAX_DELAY_MS,
                 bits >>> SILENCE_SHIFT);
     }
 

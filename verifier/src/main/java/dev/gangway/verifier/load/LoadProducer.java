@@ -155,7 +155,7 @@ final class LoadProducer implements AutoCloseable {
             long acknowledgementMs = System.currentTimeMillis();
             statistics.recordAcknowledgement(metadata, valueHash, acknowledgementMs - sendTimeMs);
             activity.firstAcknowledgementsMs().putIfAbsent(metadata.partition(), acknowledgementMs);
-            if (metadata.timestamp() - event.eventTimeMs() > options.lateAfterMs) {
+            if (metadata.hasOffset() && metadata.timestamp() - event.eventTimeMs() > options.lateAfterMs) {
                 boolean isFirst =
                         readyTimeMs <= activity.firstAcknowledgementsMs().get(metadata.partition());
                 delayedSends.addSend(

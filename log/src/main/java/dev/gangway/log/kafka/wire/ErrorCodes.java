@@ -14,6 +14,7 @@ public final class ErrorCodes {
             case UNKNOWN_PARTITION, NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
             case NO_SPACE -> Errors.KAFKA_STORAGE_ERROR;
             case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+            case DUPLICATE_SEQUENCE -> Errors.DUPLICATE_SEQUENCE_NUMBER;
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
         };
