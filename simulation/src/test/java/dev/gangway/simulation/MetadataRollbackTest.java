@@ -266,6 +266,8 @@ class MetadataRollbackTest {
         cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
         fixture.produceRecords(TOPIC, 2, new History());
         fixture.awaitJobProgress();
+        // An idle job's workers learn of a commit with the next request. Otherwise the log waits for consent.
+        fixture.runForSeconds(1);
 
         cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         restoreCoordinators(backup);

@@ -239,7 +239,8 @@ public final class FaultSchedule {
                         cluster.getWorkers(),
                         pendingRepairs.isEmpty() ? cluster.getCoordinators() : List.<SimulatedHost>of())
                 .flatMap(List::stream)
-                .filter(host -> host.isRunning() && choosePercent(random, steppedPercent))
+                .filter(host ->
+                        host.isRunning() && !foreignNodes.hasForeignDisk(host) && choosePercent(random, steppedPercent))
                 // The return of its own disk restarts such a node.
                 .filter(host -> !foreignNodes.hasForeignDisk(host))
                 .toList();
