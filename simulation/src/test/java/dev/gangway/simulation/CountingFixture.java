@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
@@ -28,10 +29,18 @@ final class CountingFixture {
 
     record Event(int id, int card, int merchant, long timeMs) {}
 
-    final RecoveryFixture base = new RecoveryFixture(1);
+    final RecoveryFixture base;
     private final List<Event> events = new ArrayList<>();
     private final Random random = new Random(1);
     private boolean sending;
+
+    CountingFixture() {
+        this(1);
+    }
+
+    CountingFixture(int logNodeCount) {
+        base = new RecoveryFixture(logNodeCount);
+    }
 
     long getTimeMs() {
         return base.simulator.getCurrentTimeMs();
@@ -77,8 +86,10 @@ final class CountingFixture {
     void appendValue(int partition, byte[] value) {
         var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value));
         var batch = new ProducedBatch(partition, Unpooled.wrappedBuffer(records.buffer()), result -> {});
-        int topicId = base.cluster.getTopic(RecoveryFixture.TOPIC).id();
-        var log = base.cluster.getLogEndpoint("log-0");
+        TopicInfo topic = base.cluster.getTopic(RecoveryFixture.TOPIC);
+        int topicId = topic.id();
+        var log = base.cluster.getLogEndpoint(
+                base.cluster.getShard(topic, partition).leader());
         log.loop().executeTask(() -> log.service().appendBatches(1, topicId, List.of(batch)));
     }
 

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -15,8 +16,12 @@ import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
+import org.apache.avro.SchemaCompatibility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Producers of several schema versions, and a registry that fails or answers differently later. */
 class SchemaRegistryTest {
@@ -133,9 +138,11 @@ class SchemaRegistryTest {
         assertEachEventCountedOnce();
     }
 
-    @Test
-    void replayNeedsNoRegistry() {
-        submitJob();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void replayNeedsNoRegistry(int replicas) {
+        fixture.submitJob(createJob(VERSION_1, CountingFixture.createWindow("card", "cards"))
+                .replaceReplicas(replicas));
         fixture.startSending(() -> sendEvent(sentIds.size() % 3 == 0 ? VERSION_2 : VERSION_1));
         base.runForSeconds(2);
         registry.setReachable(false);
@@ -187,6 +194,50 @@ class SchemaRegistryTest {
         fixture.stopSending("job");
 
         assertEachEventCountedOnce();
+    }
+
+    @Test
+    void rowsOfNewSizesAreCompatibleWithTheFormerOnes() {
+        WindowRules rules = new WindowRules(
+                List.of(),
+                null,
+                List.of(
+                        new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "id", null, null),
+                        new WindowRules.Aggregate("min", WindowRules.Function.MIN, "id", null, null)),
+                null,
+                List.of());
+        for (long seconds : new long[] {1, 4}) {
+            JobSpec job = createJob(
+                    VERSION_1,
+                    new JobSpec.Window(
+                            0,
+                            "card",
+                            List.of(seconds * 1_000),
+                            List.of("count_" + seconds + "s"),
+                            1,
+                            JobSpec.Emit.ON_EVENT,
+                            "cards",
+                            rules));
+            if (seconds == 1) {
+                fixture.submitJob(job);
+                fixture.startSending(() -> sendEvent(VERSION_1));
+            } else {
+                fixture.updateJob(job);
+            }
+            base.runForSeconds(3);
+        }
+        fixture.stopSending("job");
+
+        assertThat(readField("cards", "card")).isEqualTo(sentIds);
+        List<Schema> schemas = fixture.readValues("cards").stream()
+                .map(value -> registry.getSchema(SchemaPrefix.readId(value, 0, value.length)))
+                .distinct()
+                .map(text -> new Schema.Parser().parse(text))
+                .toList();
+        assertThat(schemas).hasSize(2);
+        assertThat(SchemaCompatibility.checkReaderWriterCompatibility(schemas.get(1), schemas.get(0))
+                        .getType())
+                .isEqualTo(SchemaCompatibility.SchemaCompatibilityType.COMPATIBLE);
     }
 
     @Test

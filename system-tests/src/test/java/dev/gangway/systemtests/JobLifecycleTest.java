@@ -187,6 +187,32 @@ class JobLifecycleTest {
     }
 
     @Test
+    void continuedAndUpdatedBackfillFeedsAnotherJob() throws Exception {
+        TestJob writer = cluster.createJob("writer", 2).setField("/source/mode", "backfill");
+        Event historical = new Event(-1, 1, System.currentTimeMillis() - 30_000);
+        writer.sendEvents(historical);
+        writer.submitJob().waitForState("FINISHED", 0);
+        cluster.runSuccessfully(
+                "job update", writer.setField("/source/mode", "live").writeFile());
+        TestJob reader = cluster.defineJob("reader")
+                .setField("/source/topic", writer.getTopic(TestJob.UNIQUE))
+                .submitJob();
+        cluster.runSuccessfully(
+                "job update",
+                writer.setField("/deduplicate/retention", "10m")
+                        .setField("/source/max_out_of_orderness", "200ms")
+                        .writeFile());
+        long timeMs = Event.getUpcomingTimeMs();
+        writer.sendEvents(historical, new Event(-2, 1, timeMs));
+        reader.waitForCommit(timeMs);
+
+        assertThat(writer.readTopic(TestJob.UNIQUE)).hasSize(2);
+        assertThat(reader.readCountRows(TestJob.CARD_COUNTS))
+                .hasSize(2)
+                .isEqualTo(writer.readCountRows(TestJob.CARD_COUNTS));
+    }
+
+    @Test
     void refusedUpdateLeavesTheJobRunning() throws Exception {
         TestJob job = cluster.createJob("refused", 2).submitJob();
         cluster.runCommand("job update", job.setField("/parallelism", 6).writeFile())
@@ -196,11 +222,11 @@ class JobLifecycleTest {
                         .requireExitCode(2)
                         .stderr())
                 .contains("windows[0].slide");
-        job.setField("/deduplicate/retention", "1m");
+        job.setField("/deduplicate/key", "amount_cents");
         assertThat(cluster.runCommand("job update", job.writeFile())
                         .requireExitCode(2)
                         .stderr())
-                .contains("deduplicate.retention");
+                .contains("deduplicate.key");
 
         JsonNode status = job.waitForCommit();
         assertThat(status.path("attempt").asInt()).isEqualTo(1);

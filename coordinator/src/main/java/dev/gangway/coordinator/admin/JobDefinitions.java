@@ -39,14 +39,13 @@ final class JobDefinitions {
 
     static JobDefinition defineJob(Transaction transaction, long jobId, JobSpec spec, long timeMs) {
         Topic input = transaction.getMetadata().findTopic(spec.source().topic());
-        if (input == null || input.info().kind() != TopicKind.INPUT) {
+        if (input == null) {
             throw new AdminException(
                     Kind.INVALID,
                     "source.topic: " + spec.source().topic()
-                            + (input == null
-                                    ? " does not exist; create it with 'gangway topic create'"
-                                    : " is the output of a job, which no job can read"));
+                            + " does not exist; create it with 'gangway topic create'");
         }
+        ChainedJobs.requireReadable(transaction.getMetadata(), input);
         if (input.schema() == null) {
             transaction.addChange(new Change.PutTopic(new Topic(input.info(), 0, OutputSchemas.getInputSchema(spec))));
         }
@@ -103,18 +102,22 @@ final class JobDefinitions {
         }
         List<JobDefinition.RemovedStage> removedStages = new ArrayList<>(old.removedStages());
         removedStages.removeIf(removed -> transaction.getMetadata().findTopic(removed.outputTopicId()) == null);
-        for (JobSpec.Window window : spec.windows()) {
-            JobDefinition.Stage stage = old.findStage(window.stageId());
-            stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
-        }
+
         for (JobDefinition.Stage stage : old.stages()) {
-            if (!stages.contains(stage)) {
+            if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
+                    && spec.windows().stream().noneMatch(window -> window.stageId() == stage.stageId())) {
+                ChainedJobs.requireNoReader(transaction.getMetadata(), stage.outputTopicId());
                 removedStages.add(describeRemovedStage(job, stage));
                 if (job.fence().pendingSwitch() == null
                         || job.findRunningDefinition().findStage(stage.stageId()) == null) {
                     transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId()));
                 }
             }
+        }
+        // A stage with new sizes replaces the removed one in its topic.
+        for (JobSpec.Window window : spec.windows()) {
+            JobDefinition.Stage stage = old.findStage(window.stageId());
+            stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
         }
         return new JobDefinition(
                 spec,
@@ -157,12 +160,22 @@ final class JobDefinitions {
                     Math.max(job.committed().watermark(), job.definition().startMs());
             stage = createWindowStage(window, createCountTopic(window), window.findWindowStart(startMs));
         } else {
-            JobUpdates.requireEqualWindow(
+            JobUpdates.requireSameTopicRows(
                     "the stage that wrote " + window.outputTopic() + " had another definition, and its ",
+                    spec,
                     removed.window(),
                     window);
+            ChainedJobs.requireNoReader(transaction.getMetadata(), removed.outputTopicId());
             removedStages.remove(removed);
-            stage = createWindowStage(window, removed.outputTopicId(), removed.historyStart());
+            stage = createWindowStage(
+                    window,
+                    removed.outputTopicId(),
+                    window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
+            if (!JobUpdates.hasSameSizes(removed.window(), window)) {
+                Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
+                transaction.addChange(new Change.PutTopic(
+                        new Topic(topic.info(), jobId, OutputSchemas.buildCountSchema(spec, window))));
+            }
         }
         if (!JobSwitches.hasStarted(job)) {
             return stage;

@@ -28,6 +28,7 @@ import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
@@ -98,10 +99,25 @@ final class JobOperations {
 
     void updateJob(Transaction transaction, JobSpec update) {
         Metadata metadata = transaction.getMetadata();
+        if (LiveContinuation.isRequested(requireJob(metadata, update.name()), update)) {
+            LiveContinuation.reopenJob(
+                    transaction, requireJob(metadata, update.name()), update, clock.getWallClockMs());
+            resumeJob(transaction, update.name());
+            return;
+        }
         Job job = requireUnendedJob(metadata, update.name());
+        if (job.spec().source().mode() != update.source().mode()) {
+            throw new AdminException(
+                    Kind.INVALID, "source.mode cannot be updated, except to live in a backfill that is FINISHED");
+        }
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
-        spec = spec.replaceSource(JobSchemas.mergeSchema(input, job, update));
+        JobSpec.Source merged = JobSchemas.mergeSchema(input, job, update);
+        spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
+        if (JobSwitches.hasStarted(job)) {
+            spec = spec.replaceDecoding(
+                    merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
+        }
         SchemaRegistry registry = spec.source().decoding().registry();
         if (registry != null) {
             // The registry has moved, with its ids.
@@ -116,6 +132,7 @@ final class JobOperations {
         String topicSchema = input.schema() == null ? null : input.schema().schema();
         String jobSchema = spec.source().schema();
         if (!Objects.equals(jobSchema, job.spec().source().schema())
+                && input.info().kind() == TopicKind.INPUT
                 && topicSchema != null
                 && jobSchema != null
                 && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
@@ -148,13 +165,22 @@ final class JobOperations {
         }
         boolean schemaChanged =
                 !Objects.equals(spec.source().schema(), job.spec().source().schema());
+        boolean rulesChanged = schemaChanged
+                || spec.source().maxOutOfOrdernessMs() != job.spec().source().maxOutOfOrdernessMs()
+                || !Objects.equals(spec.deduplicate(), job.spec().deduplicate());
+        if (job.spec().source().decoding().updates().awaitsLiveStart()
+                || (rulesChanged && job.definition().rebuilt() && !JobSwitches.hasStarted(job))) {
+            throw new AdminException(
+                    Kind.UNAVAILABLE, "job " + spec.name() + " has not yet committed since it started again");
+        }
         JobDefinition.Stage ids = job.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
         if (schemaChanged && ids != null && ids.outputTopicId() != Deployment.NO_TOPIC) {
             TopicInfo unique = metadata.getTopic(ids.outputTopicId()).info();
             transaction.addChange(new Change.PutTopic(new Topic(unique, job.id(), OutputSchemas.getInputSchema(spec))));
+            adoptTopicSchema(transaction, unique.name(), OutputSchemas.getInputSchema(spec));
         }
         // The order of the windows is that of the fields in a missing_key exception.
-        boolean changesRows = schemaChanged || !spec.windows().equals(job.spec().windows());
+        boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
             Fills.deleteFill(transaction, job);
             if (JobSwitches.hasStarted(job)) {

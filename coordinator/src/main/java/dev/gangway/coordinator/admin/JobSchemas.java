@@ -8,6 +8,7 @@ import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.TopicSchema;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
@@ -50,7 +51,12 @@ final class JobSchemas {
                 text = selectSchema(input, topicSchema.schema(), spec, text);
             }
         }
-        return spec.replaceSource(spec.source().replaceSchema(text, Decoding.createDecoding(registryUrl)));
+        return spec.replaceSource(spec.source()
+                .replaceSchema(
+                        text,
+                        Decoding.createDecoding(registryUrl)
+                                .replaceReadsOutput(
+                                        input != null && input.info().kind() == TopicKind.OUTPUT)));
     }
 
     private static String selectSchema(Topic input, String writerText, JobSpec spec, String readerText) {
@@ -60,7 +66,8 @@ final class JobSchemas {
             return readerText;
         } else if (AvroSchemas.isExtension(reader, writer)) {
             return AvroSchemas.appendFields(reader, writer).toString();
-        } else if (!input.schemaDeclared() || writer.getType() != Schema.Type.RECORD) {
+        } else if (!(input.schemaDeclared() || input.info().kind() == TopicKind.OUTPUT)
+                || writer.getType() != Schema.Type.RECORD) {
             // A schema that the topic took from an earlier job may be the mistaken one.
             throw refuseMismatch(input, "source.schema: the fields are " + describeFields(writer));
         }
@@ -109,7 +116,8 @@ final class JobSchemas {
         if (job.spec().source().decoding().registry() != null) {
             return replaceReaderSchema(job, requested);
         }
-        if (!hasEqualPrefix(old, requested) && input.schemaDeclared()) {
+        if (!hasEqualPrefix(old, requested)
+                && (input.schemaDeclared() || input.info().kind() == TopicKind.OUTPUT)) {
             requested = AvroSchemas.parseSchema(
                     requireNonNull(resolveSchema(input, update).source().schema()));
         }
@@ -220,6 +228,8 @@ final class JobSchemas {
                 new Decoding(
                         source.decoding().legacyRules(),
                         List.copyOf(formerSchemas),
-                        source.decoding().registry()));
+                        source.decoding().registry(),
+                        source.decoding().updates(),
+                        source.decoding().readsOutput()));
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The rules of {@code job update}: parallelism and replicas may change, and window stages may be added or removed. */
+/** The rules of {@code job update}: which fields may change, and which stages continue. */
 final class JobUpdates {
     private static final long FORMER_MAX_OUT_OF_ORDERNESS_MS = 50;
     private static final long FORMER_FAILOVER_TIMEOUT_MS = 45_000;
@@ -40,12 +40,23 @@ final class JobUpdates {
                 update.parallelism(),
                 update.minParallelism(),
                 old.maxParallelism(),
-                old.source(),
-                old.deduplicate(),
+                old.source()
+                        .replaceTiming(
+                                mergeOutOfOrderness(old.source(), update.source()),
+                                update.source().mode()),
+                update.deduplicate(),
                 mergeWindows(job, update.windows()),
                 old.exceptionsTopic(),
                 old.outputRetentions(),
                 update.replicas());
+    }
+
+    /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
+    private static long mergeOutOfOrderness(JobSpec.Source old, JobSpec.Source update) {
+        boolean unchanged = old.decoding().legacyRules()
+                && old.maxOutOfOrdernessMs() == FORMER_MAX_OUT_OF_ORDERNESS_MS
+                && update.maxOutOfOrdernessMs() == JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS;
+        return (unchanged ? old : update).maxOutOfOrdernessMs();
     }
 
     private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
@@ -58,12 +69,7 @@ final class JobUpdates {
                 update,
                 source -> source.decoding().registry() == null);
         requireEqual("source.event_time", old, update, source -> Optional.ofNullable(source.eventTimeField()));
-        requireEqualOrDefault(
-                "source.max_out_of_orderness",
-                old.maxOutOfOrdernessMs(),
-                update.maxOutOfOrdernessMs(),
-                FORMER_MAX_OUT_OF_ORDERNESS_MS,
-                JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS);
+
         requireEqual("source.max_clock_skew", old, update, JobSpec.Source::maxClockSkewMs);
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
         requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
@@ -74,13 +80,13 @@ final class JobUpdates {
                 update.failoverTimeoutMs(),
                 FORMER_FAILOVER_TIMEOUT_MS,
                 JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS);
-        requireEqual("source.mode", old, update, JobSpec.Source::mode);
+
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }
 
     private static void requireEqualDeduplicate(JobSpec.Deduplicate old, JobSpec.Deduplicate update) {
         requireEqual("deduplicate.key", old, update, JobSpec.Deduplicate::keyField);
-        requireEqual("deduplicate.retention", old, update, JobSpec.Deduplicate::retentionMs);
+
         requireEqual("deduplicate.output", old, update, stage -> Optional.ofNullable(stage.outputTopic()));
     }
 
@@ -91,8 +97,9 @@ final class JobUpdates {
             Optional<JobSpec.Window> old = job.spec().windows().stream()
                     .filter(window -> window.outputTopic().equals(update.outputTopic()))
                     .findFirst();
-            if (old.isPresent()) {
-                requireEqualWindow("windows[" + windows.size() + "].", old.get(), update);
+            String prefix = "windows[" + windows.size() + "].";
+            old.ifPresent(window -> requireSameTopicRows(prefix, job.spec(), window, update));
+            if (old.isPresent() && hasSameSizes(old.get(), update)) {
                 windows.add(old.get());
             } else if (++lastStageId > JobSpec.MAX_STAGE_ID) {
                 throw new AdminException(
@@ -105,9 +112,21 @@ final class JobUpdates {
         return List.copyOf(windows);
     }
 
-    static void requireEqualWindow(String prefix, JobSpec.Window old, JobSpec.Window update) {
+    static boolean hasSameSizes(JobSpec.Window old, JobSpec.Window update) {
+        return old.sizesMs().equals(update.sizesMs()) && old.countFields().equals(update.countFields());
+    }
+
+    /** Refuses {@code update} unless its rows may follow those of {@code old} in one topic. */
+    static void requireSameTopicRows(String prefix, JobSpec job, JobSpec.Window old, JobSpec.Window update) {
         requireEqual(prefix + "key", old, update, JobSpec.Window::listKeyFields);
-        requireEqual(prefix + "sizes", old, update, window -> List.of(window.sizesMs(), window.countFields()));
+        if (!hasSameSizes(old, update)
+                && job.source().schema() != null
+                && job.source().decoding().registry() == null) {
+            throw new AdminException(
+                    AdminError.Kind.INVALID,
+                    prefix + "sizes cannot be updated in topic " + old.outputTopic()
+                            + ", because a raw Avro row does not name its fields; give the stage a new output");
+        }
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
         requireEqual(prefix + "where, aggregates, having or include", old, update, JobSpec.Window::rules);
@@ -125,8 +144,9 @@ final class JobUpdates {
         if (!accessor.apply(old).equals(accessor.apply(update))) {
             throw new AdminException(
                     AdminError.Kind.INVALID,
-                    field + " cannot be updated; an update may change parallelism, min_parallelism and replicas, add"
-                            + " or remove entries of windows, and append optional fields to source.schema");
+                    field + " cannot be updated; an update may change parallelism, min_parallelism, replicas,"
+                            + " source.schema, source.max_out_of_orderness, deduplicate.retention and the sizes of windows,"
+                            + " and add or remove entries of windows");
         }
     }
 }

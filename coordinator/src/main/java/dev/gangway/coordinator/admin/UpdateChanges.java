@@ -29,6 +29,19 @@ final class UpdateChanges {
                 update.spec().minParallelism());
         addNumberChange(
                 changes, "replicas", old.spec().replicas(), update.spec().replicas());
+        addNumberChange(
+                changes,
+                "source.max_out_of_orderness (ms)",
+                old.spec().source().maxOutOfOrdernessMs(),
+                update.spec().source().maxOutOfOrdernessMs());
+        addNumberChange(
+                changes,
+                "deduplicate.retention (ms)",
+                old.spec().buildRetention().currentMs(),
+                update.spec().buildRetention().currentMs());
+        if (old.spec().source().mode() != update.spec().source().mode()) {
+            changes.add("continue the finished backfill as a live job, in the same topics");
+        }
         String registryUrl = update.spec().source().decoding().findRegistryUrl();
         if (!Objects.equals(registryUrl, old.spec().source().decoding().findRegistryUrl())) {
             changes.add("change source.schema_registry to " + registryUrl);
@@ -89,6 +102,9 @@ final class UpdateChanges {
     private static String describeStart(JobDefinition old, JobDefinition.Stage stage) {
         boolean continues =
                 old.removedStages().stream().anyMatch(removed -> removed.outputTopicId() == stage.outputTopicId());
+        if (old.stages().stream().anyMatch(former -> former.outputTopicId() == stage.outputTopicId())) {
+            return "it replaces that stage in its topic";
+        }
         String topic = continues ? "it continues in its old topic" : "its topic is new";
         if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
             return topic + ", and it emits only the windows that start after the update";

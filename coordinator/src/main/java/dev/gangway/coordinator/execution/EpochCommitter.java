@@ -5,12 +5,15 @@ import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Set;
 
@@ -65,15 +68,19 @@ final class EpochCommitter {
     }
 
     CoordinatorMessage.PrepareEpoch buildRequest() {
-        Deployment.CommittedEpoch committed =
-                store.getCommitted().getJob(driver.getJobId()).committed();
+        Metadata metadata = store.getCommitted();
+        Job job = metadata.getJob(driver.getJobId());
+        Deployment.CommittedEpoch committed = job.committed();
+        Topic input = metadata.findTopic(job.definition().inputTopicId());
+        Job writer = input == null ? null : metadata.findJob(input.jobId());
         return new CoordinatorMessage.PrepareEpoch(
                 driver.getAttempt(),
                 collector.getEpoch(),
                 collector.getWatermark(),
                 committed.epoch(),
                 committed.watermark(),
-                idle);
+                idle,
+                writer == null ? Watermarks.MIN : writer.progress().visibleWatermark());
     }
 
     /** When the members last advanced their durable watermark, or had no input to do so. */

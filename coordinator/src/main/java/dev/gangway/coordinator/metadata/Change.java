@@ -113,6 +113,16 @@ public sealed interface Change {
         }
     }
 
+    /** Makes a finished job a suspended one without a commit. */
+    record ReopenJob(long jobId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job newest = metadata.findNewestCopy(metadata.getJob(jobId));
+            metadata.replaceCopies(
+                    newest, copy -> copy.adoptCommit(newest).discardCommit().reopenJob());
+        }
+    }
+
     /** Makes the job start to read again, as it did before its first commit. */
     record DiscardCommit(long jobId) implements Change {
         @Override

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>RECOVERING, RUNNING, WAITING_FOR_SLOTS to any state but RUNNING
  *   <li>SUSPENDED, FAILED to RECOVERING, SUSPENDED, FINISHED or CANCELED
- *   <li>FINISHED and CANCELED are final
+ *   <li>FINISHED to SUSPENDED, when a backfill continues as a live job
+ *   <li>CANCELED is final
  * </ul>
  *
  * @param id increases in submission order
@@ -338,6 +339,20 @@ public record Job(
         Progress newProgress = progress.replaceCommit(
                 new CommittedEpoch(0, 0, Watermarks.MIN, checkpoints, List.of()), progress.visibleWatermark());
         return new Job(id, firstCopyId, submittedAtMs, definition, attempt, newProgress, history, fence);
+    }
+
+    Job reopenJob() {
+        Attempt suspended =
+                new Attempt(attempt.number(), progress.counts(), JobState.SUSPENDED, "", null, attempt.groupAttempt());
+        return new Job(
+                id,
+                firstCopyId,
+                submittedAtMs,
+                definition,
+                suspended,
+                progress.replaceCommit(committed(), Watermarks.MIN),
+                history,
+                fence);
     }
 
     Job recordRestartPhases(RestartPhases phases) {

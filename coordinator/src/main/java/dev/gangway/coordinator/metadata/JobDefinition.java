@@ -41,7 +41,7 @@ public record JobDefinition(
      * One keyed stage.
      *
      * @param historyStart as in {@link Deployment.Stage}, or {@link #NEXT_SWITCH}
-     * @param historyMs how far behind the watermark a restore reads the changelog
+     * @param historyMs how far behind the watermark a restore of a window stage reads the changelog
      * @param filling whether the job's own attempts leave the stage out, because its fill has not caught up
      */
     public record Stage(
@@ -84,7 +84,7 @@ public record JobDefinition(
     /** The append time from which the job reads. */
     public long findReadFromMs() {
         if (startMs != Watermarks.MIN) {
-            return startMs - spec.computeReadBackMs() - findWatermarkHistoryMs();
+            return startMs - spec.computeReadBackMs(startMs) - findWatermarkHistoryMs();
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
     }

@@ -1,10 +1,12 @@
 package dev.gangway.coordinator.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
 final class MetadataUpgrade {
@@ -32,6 +34,8 @@ final class MetadataUpgrade {
                         .putObject("decoding")
                         .put("legacyRules", true)
                         .putNull("registry")
+                        .put("readsOutput", false)
+                        .<ObjectNode>set("updates", new ObjectMapper().valueToTree(UpdateHistory.EMPTY))
                         .putArray("formerSchemas");
             }
             JobUpgrade.convertJobs(record);

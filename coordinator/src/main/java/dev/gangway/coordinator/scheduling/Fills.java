@@ -95,12 +95,15 @@ public final class Fills {
 
     /** Starts the stages with the first windows that the retained input covers completely. */
     static void startStages(Transaction transaction, Job parent, Job fill, long timeMs) {
-        long deletedThroughMs = fill.progress().inputDeletedThroughMs();
+        // A fill does not know the offsets at which a backfill ended, so it treats that input as deleted.
+        long deletedThroughMs = Math.max(
+                fill.progress().inputDeletedThroughMs(),
+                fill.spec().source().decoding().updates().backfillEndMs());
         long completeFromMs = deletedThroughMs == Watermarks.MIN
                 ? Watermarks.MIN
                 : deletedThroughMs
                         + 1
-                        + fill.spec().computeIdReadBackMs()
+                        + fill.spec().computeIdReadBackMs(deletedThroughMs)
                         + fill.definition().findWatermarkHistoryMs();
         if (completeFromMs > parent.committed().watermark()) {
             abandonFill(transaction, parent, timeMs);

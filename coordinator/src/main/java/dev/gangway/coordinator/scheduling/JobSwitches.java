@@ -6,7 +6,8 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
-import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Decoding;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,16 +72,33 @@ public final class JobSwitches {
         if (filled) {
             Fills.deleteFill(transaction, job);
         }
-        JobSpec.Source source = job.spec().source();
-        JobSpec spec = job.spec()
-                .replaceSource(
-                        source.replaceSchema(source.schema(), source.decoding().completeSwitch(watermark)));
+
         JobDefinition definition = job.definition()
-                .replaceStages(
-                        spec,
-                        stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
-                                ? stage.replaceHistory(watermark, false)
-                                : stage.replaceHistory(stage.historyStart(), stage.filling() && !filled));
+                .replaceStages(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
+                        ? stage.replaceHistory(watermark, false)
+                        : stage.replaceHistory(stage.historyStart(), stage.filling() && !filled));
         transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
+        Long endWatermark = job.fence().endWatermark();
+        if (endWatermark != null) {
+            completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
+        }
+    }
+
+    /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */
+    static void completeHistory(Transaction transaction, long jobId, long watermark, long timeMs) {
+        JobDefinition old = transaction.getMetadata().getJob(jobId).definition();
+        Decoding decoding = old.spec().source().decoding();
+        JobDefinition definition = old.replaceStages(
+                old.spec().replaceDecoding(decoding.completeSwitch(watermark, timeMs)), stage -> stage);
+        if (decoding.updates().awaitsLiveStart()) {
+            definition = definition.restartAt(
+                    Math.max(watermark, old.startMs()),
+                    old.stages().stream()
+                            .collect(Collectors.toMap(
+                                    JobDefinition.Stage::stageId, JobDefinition.Stage::changelogTopicId)));
+        }
+        if (!definition.equals(old)) {
+            transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
+        }
     }
 }

@@ -100,8 +100,18 @@ public final class SwitchSupervisor {
             return transaction ->
                     JobSwitches.fenceJob(transaction, job, fence.pendingSwitch(), "fencing earlier writers");
         }
-        Change confirmation = new Change.UpdateFence(job.id(), endWatermark, fence.pendingSwitch());
-        return confirmed && fence.endWatermark() == null ? transaction -> transaction.addChange(confirmation) : null;
+        long confirmedWatermark = endWatermark;
+        return confirmed && fence.endWatermark() == null
+                ? transaction -> confirmFence(transaction, job, confirmedWatermark)
+                : null;
+    }
+
+    private void confirmFence(Transaction transaction, Job job, long endWatermark) {
+        transaction.addChange(
+                new Change.UpdateFence(job.id(), endWatermark, job.fence().pendingSwitch()));
+        if (job.fence().pendingSwitch() == null) {
+            JobSwitches.completeHistory(transaction, job.id(), endWatermark, clock.getWallClockMs());
+        }
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {

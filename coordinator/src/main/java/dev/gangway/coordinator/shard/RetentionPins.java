@@ -3,6 +3,7 @@ package dev.gangway.coordinator.shard;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,10 @@ public final class RetentionPins {
         List<RetentionPin> pins = new ArrayList<>();
         pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));
         for (JobDefinition.Stage stage : job.listAllStages()) {
-            long afterTimestampMs = restoreWatermark - stage.historyMs() - CHANGELOG_SLACK_MS;
+            long historyStart = stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                    ? job.spec().buildRetention().subtractFrom(restoreWatermark)
+                    : restoreWatermark - stage.historyMs();
+            long afterTimestampMs = historyStart - CHANGELOG_SLACK_MS;
             pins.add(new RetentionPin(name, stage.changelogTopicId(), new long[0], afterTimestampMs));
         }
         return pins;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the replicas of shards. The first replica of a shard is its preferred leader, and preferred leaders are
@@ -47,6 +48,17 @@ public final class ShardPlacer {
             changelogShardIds.add(createShard(transaction, TopicKind.CHANGELOG, jobId, replicas));
         }
         return new JobShards(List.copyOf(outputShardIds), List.copyOf(changelogShardIds));
+    }
+
+    /** Replaces the changelog shards that a job lost when it ended. */
+    public static List<Integer> createChangelogShards(Transaction transaction, long jobId, int shardCount) {
+        return IntStream.range(0, shardCount)
+                .mapToObj(index -> createShard(
+                        transaction,
+                        TopicKind.CHANGELOG,
+                        jobId,
+                        chooseReplicas(transaction.getMetadata(), TopicKind.CHANGELOG)))
+                .toList();
     }
 
     /** Orders the nodes for one more replica beside {@code replicas}, best first. */

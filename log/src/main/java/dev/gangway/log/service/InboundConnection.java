@@ -5,6 +5,7 @@ import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.PeerHandler;
 import dev.gangway.log.replication.PeerMessage;
 import dev.gangway.protocol.cluster.MetadataCopy;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -97,7 +98,11 @@ final class InboundConnection implements Connection.Listener {
             responder.sendNotLeader(request.shardId());
             return;
         }
-        shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
+        if (shard.getInfo().kind() == TopicKind.OUTPUT) {
+            InputRequests.fetchRows(leader, request, responder);
+        } else {
+            shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
+        }
     }
 
     private void handleResolveOffsets(LogRequest.ResolveOffsets request, Responder responder) {
@@ -116,7 +121,7 @@ final class InboundConnection implements Connection.Listener {
     private @Nullable Shard findInputShard(int shardId, long topologyVersion) {
         Shard shard = shards.findShard(shardId);
         return shard != null
-                        && shard.getInputWriter() != null
+                        && (shard.getInputWriter() != null || shard.getInfo().kind() == TopicKind.OUTPUT)
                         && node.getTopology().version() >= topologyVersion
                 ? shard
                 : null;

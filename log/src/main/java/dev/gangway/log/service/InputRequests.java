@@ -25,7 +25,26 @@ final class InputRequests {
 
     private InputRequests() {}
 
+    /**
+     * Reads an output shard, whose rows up to the request's {@code minClockMs} were visible before the request was sent. A
+     * confirmed leader has them all, so that is the clock of a partition that is read to its end.
+     */
+    static void fetchRows(Leader leader, LogRequest.FetchInput request, Responder responder) {
+        leader.confirmLeadership(confirmed -> {
+            if (confirmed) {
+                fetchPartitions(leader, request, true, responder);
+            } else {
+                responder.sendNotLeader(request.shardId());
+            }
+        });
+    }
+
     static void fetchInput(Leader leader, LogRequest.FetchInput request, Responder responder) {
+        fetchPartitions(leader, request, false, responder);
+    }
+
+    private static void fetchPartitions(
+            Leader leader, LogRequest.FetchInput request, boolean output, Responder responder) {
         ShardStore store = leader.getStore();
         ShardIndex index = store.getIndex();
         for (LogRequest.InputPosition position : request.positions()) {
@@ -33,7 +52,7 @@ final class InputRequests {
             if (position.offset() < index.getStartOffset(slot) || position.offset() > index.getEndOffset(slot)) {
                 reportOutOfRange(leader, request.shardId(), position, slot, responder);
                 return;
-            } else if (position.clockMs() > index.getClockMs()) {
+            } else if (!output && position.clockMs() > index.getClockMs()) {
                 responder.sendRetry("clockMs=" + position.clockMs() + " is ahead of the shard's clock");
                 return;
             }
@@ -53,12 +72,14 @@ final class InputRequests {
                 });
         for (int positionIndex = 0; positionIndex < partitionCount; positionIndex++) {
             int resultIndex = positionIndex;
-            readPartition(
-                    store,
-                    request.topicId(),
-                    request.positions().get(positionIndex),
-                    MAX_RESPONSE_BYTES / partitionCount,
-                    data -> collector.setResult(resultIndex, data));
+            LogRequest.InputPosition position = request.positions().get(positionIndex);
+            int maxBytes = MAX_RESPONSE_BYTES / partitionCount;
+            Consumer<@Nullable PartitionData> callback = data -> collector.setResult(resultIndex, data);
+            if (output) {
+                readRows(store, request, position, maxBytes, callback);
+            } else {
+                readPartition(store, request.topicId(), position, maxBytes, callback);
+            }
         }
     }
 
@@ -86,6 +107,31 @@ final class InputRequests {
             } else {
                 responder.sendNotLeader(shardId);
             }
+        });
+    }
+
+    private static void readRows(
+            ShardStore store,
+            LogRequest.FetchInput request,
+            LogRequest.InputPosition position,
+            int maxBytes,
+            Consumer<@Nullable PartitionData> callback) {
+        int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
+        long endOffset = store.getIndex().getEndOffset(slot);
+        BatchQuery query = new BatchQuery(
+                slot, position.offset(), Long.MIN_VALUE, Long.MAX_VALUE, Math.min(position.maxBytes(), maxBytes));
+        store.getReader().readBatches(query, result -> {
+            if (result == null) {
+                callback.accept(null);
+                return;
+            }
+            StoredBatch lastBatch = result.lastBatch();
+            long nextOffset = lastBatch == null ? position.offset() : lastBatch.endOffset();
+            long clockMs = nextOffset >= endOffset ? request.minClockMs() : position.clockMs();
+            callback.accept(new PartitionData(
+                    new LogResponse.InputPartition(
+                            position.partition(), result.data().readableBytes(), clockMs, endOffset, List.of()),
+                    result.data()));
         });
     }
 

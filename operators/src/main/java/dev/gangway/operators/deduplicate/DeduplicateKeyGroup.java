@@ -3,6 +3,7 @@ package dev.gangway.operators.deduplicate;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.JobSpec;
 
 /**
  * The state of one key group of the deduplicate stage: the retained ids. {@link DeduplicateOperator} adds to it.
@@ -19,12 +20,12 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     final IdSet ids;
 
     private final MemoryAccount memory;
-    private final long retentionMs;
+
     private long releasedWatermark = Long.MIN_VALUE;
 
     DeduplicateKeyGroup(long retentionMs, MemoryAccount parentMemory) {
         memory = parentMemory.createChild();
-        this.retentionMs = retentionMs;
+
         ids = new IdSet(retentionMs, memory);
     }
 
@@ -61,7 +62,17 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
 
     @Override
     public long getHistoryMs() {
-        return retentionMs;
+        return ids.getRetention().currentMs();
+    }
+
+    @Override
+    public long findHistoryStart(long watermark) {
+        return ids.getRetention().subtractFrom(watermark);
+    }
+
+    @Override
+    public void adoptSpec(JobSpec job) {
+        ids.setRetention(job.buildRetention());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.gangway.operators.state.EntryCursor;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.SegmentedHashTable;
 import dev.gangway.operators.state.StateLimitException;
+import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.Arrays;
 
 /**
@@ -30,7 +31,7 @@ final class IdSet extends SegmentedHashTable {
     /** Most ids are new, and the probe for one ends at an empty slot. */
     private static final int PROBE_LENGTH = 8;
 
-    private final long retentionMs;
+    private UpdatedDuration retention;
     private final IdLog log;
     private final IdLog.Cursor candidate;
     private long nextSweepPosition = 1L << Integer.SIZE;
@@ -41,9 +42,18 @@ final class IdSet extends SegmentedHashTable {
 
     IdSet(long retentionMs, MemoryAccount memory) {
         super(memory);
-        this.retentionMs = retentionMs;
+        retention = UpdatedDuration.createConstant(retentionMs);
         log = new IdLog(memory);
         candidate = log.createCursor();
+    }
+
+    /** {@code newRetention} must agree with the former one at the times of all entries and releases. */
+    void setRetention(UpdatedDuration newRetention) {
+        retention = newRetention;
+    }
+
+    UpdatedDuration getRetention() {
+        return retention;
     }
 
     static int computeHash(byte[] array, int offset, int length) {
@@ -123,7 +133,7 @@ final class IdSet extends SegmentedHashTable {
         }
         startLoad(log.getEntryCount());
         IdLog.Cursor entry = log.createCursor();
-        for (entry.seekTime(lastRestoredTime - retentionMs);
+        for (entry.seekTime(retention.subtractFrom(lastRestoredTime));
                 entry.getTime() != EntryCursor.END_TIME;
                 entry.moveToNext()) {
             int hash = computeHash(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength());
@@ -179,7 +189,7 @@ final class IdSet extends SegmentedHashTable {
 
     /** Frees entries that no copy at or after {@code watermark} can duplicate. */
     void releaseBefore(long watermark) {
-        log.releaseBefore(watermark - retentionMs);
+        log.releaseBefore(retention.subtractFrom(watermark));
 
         shrinkSegment(unindexedPosition <= log.getHeadPosition() ? 0 : log.getEntryCount());
     }
@@ -192,7 +202,7 @@ final class IdSet extends SegmentedHashTable {
         if (segment[index] == 0) {
             index = claimSlot(segment, hash, index);
             segment = getSegment(hash);
-        } else if (time - candidate.getTime() <= retentionMs) {
+        } else if (candidate.getTime() >= retention.subtractFrom(time)) {
             return ~candidate.getPosition();
         } else {
             previousPosition = candidate.getPosition();

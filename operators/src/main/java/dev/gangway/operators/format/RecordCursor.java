@@ -46,6 +46,14 @@ public final class RecordCursor {
         return records.getRemaining() > 0;
     }
 
+    /** The next record's timestamp minus the batch's first, without moving the cursor. */
+    public long peekTimestampDelta() {
+        record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());
+        record.readZigzag(); // length
+        record.skipBytes(1); // attributes
+        return record.readZigzag();
+    }
+
     /** After a failure within a record of valid length, the next call reads the following record. */
     public void readNextRecord() {
         int start = records.skipPrefixedBytes();

@@ -102,7 +102,11 @@ final class BatchReader {
             batchFailure = "undecodable record batch: " + e.getDetail();
         }
         if (batchFailure == null) {
-            readRecords(state, baseOffset, endOffset, appendTimeMs);
+            readRecords(
+                    state,
+                    baseOffset,
+                    endOffset,
+                    state.readsOutput ? batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET) : appendTimeMs);
         } else {
             for (long offset = state.nextOffset; offset < endOffset; offset++) {
                 classifier.reportMalformed(state, offset, batchFailure);
@@ -132,8 +136,10 @@ final class BatchReader {
         }
     }
 
-    private void readRecords(PartitionState state, long baseOffset, long endOffset, long appendTimeMs) {
+    /** The rows of another job have their own timestamps, relative to {@code batchTimeMs}. */
+    private void readRecords(PartitionState state, long baseOffset, long endOffset, long batchTimeMs) {
         for (long offset = baseOffset; offset < endOffset; offset++) {
+            long appendTimeMs = batchTimeMs + (state.readsOutput ? cursor.peekTimestampDelta() : 0);
             try {
                 cursor.readNextRecord();
             } catch (MalformedDataException e) {
@@ -149,6 +155,9 @@ final class BatchReader {
                 }
             }
             if (offset >= state.nextOffset) {
+                if (state.readsOutput) {
+                    state.watermark.advanceClock(appendTimeMs);
+                }
                 classifier.classifyRecord(state, offset, appendTimeMs, cursor, summary);
             }
         }

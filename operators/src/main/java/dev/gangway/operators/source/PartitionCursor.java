@@ -50,8 +50,9 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
                         + baseOffset + ", but nextOffset=" + state.nextOffset);
             }
             if (baseOffset + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) >= state.nextOffset) {
-                eventIndex =
-                        advanceClock(events, eventIndex, batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET));
+                int timestampOffset =
+                        state.readsOutput ? RecordBatches.BASE_TIMESTAMP_OFFSET : RecordBatches.MAX_TIMESTAMP_OFFSET;
+                eventIndex = advanceClock(events, eventIndex, batches.getLong(index + timestampOffset));
                 decodedBytes += readBatch(batches, index);
                 onProgress();
             }

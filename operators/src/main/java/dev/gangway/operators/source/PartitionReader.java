@@ -86,7 +86,7 @@ public final class PartitionReader extends PartitionCursor {
      * {@link Watermarks#MAX} once a backfill reader has reached its end offset.
      */
     public long getScanWatermark() {
-        return state.isFinished() ? Watermarks.MAX : Math.max(state.committedWatermark, state.watermark.getWatermark());
+        return state.isFinished() ? Watermarks.MAX : Math.max(state.committedWatermark, state.getPartitionWatermark());
     }
 
     /** Every record of the partition with a smaller effective time has been pushed or committed. It never decreases. */

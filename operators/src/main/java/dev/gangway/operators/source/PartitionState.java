@@ -20,10 +20,17 @@ final class PartitionState {
     private static final int LAST_LEGACY_VERSION = 3;
 
     final int partition;
+    final boolean readsOutput;
     final long endOffset;
     final long committedWatermark;
     final PartitionWatermark watermark;
     final List<InputLoss> losses = new ArrayList<>();
+    /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
+    private final long backfillEndOffset;
+
+    /** The backfill has emitted the rows below it. */
+    private final long minWatermark;
+
     long nextOffset;
     long clockMs = Watermarks.MIN;
 
@@ -35,8 +42,13 @@ final class PartitionState {
 
     PartitionState(JobSpec.Source source, int partition, long nextOffset, long endOffset, long committedWatermark) {
         this.partition = partition;
+        readsOutput = source.decoding().readsOutput();
         this.nextOffset = nextOffset;
-        this.endOffset = endOffset;
+        Long liveFromMs = source.decoding().updates().liveFromMs();
+        boolean continues = liveFromMs != null && endOffset != Long.MAX_VALUE;
+        this.endOffset = continues ? Long.MAX_VALUE : endOffset;
+        backfillEndOffset = continues ? endOffset : 0;
+        minWatermark = liveFromMs == null ? Watermarks.MIN : liveFromMs;
         this.committedWatermark = committedWatermark;
         watermark = WatermarkFactory.createForSource(source);
     }
@@ -65,11 +77,26 @@ final class PartitionState {
         return state;
     }
 
+    /** Takes only the end offset and the input losses from {@code checkpoint}, which may be of another mode. */
+    static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
+        List<InputLoss> losses = new ArrayList<>();
+        byte[] bytes = checkpoint.state();
+        for (InputLoss loss = InputLoss.readPrefix(bytes); loss != null; loss = InputLoss.readPrefix(bytes)) {
+            losses.add(loss);
+            bytes = InputLoss.removePrefix(bytes);
+        }
+        long endOffset = new ByteReader().wrapArray(bytes, 1, bytes.length - 1).readZigzag();
+        PartitionState state =
+                new PartitionState(source, checkpoint.partition(), startOffset, endOffset, Watermarks.MIN);
+        state.losses.addAll(losses);
+        return state;
+    }
+
     /** Valid between two batches. */
     SourceCheckpoint createCheckpoint() {
         ByteWriter output = new ByteWriter(128);
         output.writeByte(PartitionWatermark.STATE_VERSION);
-        output.writeZigzag(endOffset);
+        output.writeZigzag(backfillEndOffset > 0 ? backfillEndOffset : endOffset);
         output.writeZigzag(clockMs);
         output.writeZigzag(legacyClassesUntil);
         watermark.writeState(output);
@@ -83,12 +110,24 @@ final class PartitionState {
 
     /** The watermark against which the record at {@code offset} is classified. */
     long findWatermark(long offset) {
-        long result = watermark.getWatermark();
+        if (isBackfilled(offset)) {
+            return Watermarks.MIN;
+        }
+        long result = getPartitionWatermark();
         for (int index = 0; index < losses.size(); index++) {
             InputLoss loss = losses.get(index);
             result = offset >= loss.offset() ? Math.max(result, loss.minWatermark()) : result;
         }
         return result;
+    }
+
+    boolean isBackfilled(long offset) {
+        return offset < backfillEndOffset;
+    }
+
+    /** The watermark at {@link #nextOffset}, without the effect of {@link #losses}. */
+    long getPartitionWatermark() {
+        return isBackfilled(nextOffset) ? Watermarks.MIN : Math.max(minWatermark, watermark.getWatermark());
     }
 
     boolean isFinished() {

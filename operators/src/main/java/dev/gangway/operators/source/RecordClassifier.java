@@ -13,6 +13,7 @@ import dev.gangway.operators.format.RecordCursor;
 import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class RecordClassifier {
     private final boolean usesAppendTime;
     private final long maxClockSkewMs;
     private final JobSpec.@Nullable Deduplicate deduplicate;
-    private final long expiryMs;
+    private final UpdatedDuration expiry;
     private final StepCounts counts = new StepCounts();
 
     RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink, @Nullable WriterSchemas schemas) {
@@ -44,7 +45,7 @@ final class RecordClassifier {
         maxClockSkewMs = job.source().maxClockSkewMs();
         deduplicate = job.deduplicate();
         // A class must not depend on the window stages, so the limit is the largest size that any stage can have.
-        expiryMs = deduplicate == null ? JobSpec.MAX_DURATION_MS : deduplicate.retentionMs();
+        expiry = job.buildRetention();
     }
 
     /** Classifies the cursor's current record and adds its event time to {@code batch}. */
@@ -86,7 +87,7 @@ final class RecordClassifier {
         }
         // A future record is left out, or it would end the hold on the backlog behind it.
         batch.addEventTime(eventTimeMs, watermark);
-        if (eventTimeMs < watermark - expiryMs) {
+        if (eventTimeMs < watermark && eventTimeMs < expiry.subtractFrom(watermark)) {
             String detail = timeDetails.describeExpired(eventTimeMs, watermark);
             reportException(state, offset, Reason.EXPIRED, decoder.getReadableId(), detail);
             return;
@@ -118,6 +119,10 @@ final class RecordClassifier {
     }
 
     private void reportException(PartitionState state, long offset, Reason reason, @Nullable Key id, String detail) {
+        if (state.isBackfilled(offset)) {
+            // The backfill has reported it.
+            return;
+        }
         long watermark = state.findWatermark(offset);
         ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
         if (filter.admitRecord(watermark, row.getLength())) {

@@ -72,11 +72,7 @@ public final class SourceOperator {
 
     /** Starts at {@code startOffset}, and takes only the end offset and the input losses from {@code checkpoint}. */
     public PartitionReader restartReader(SourceCheckpoint checkpoint, long startOffset) {
-        PartitionState previous = restoreState(checkpoint, Watermarks.MIN);
-        PartitionState state =
-                new PartitionState(source, previous.partition, startOffset, previous.endOffset, Watermarks.MIN);
-        state.losses.addAll(previous.losses);
-        return new PartitionReader(this, state);
+        return new PartitionReader(this, PartitionState.restartState(source, checkpoint, startOffset));
     }
 
     /**

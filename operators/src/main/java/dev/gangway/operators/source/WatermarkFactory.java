@@ -6,16 +6,19 @@ import dev.gangway.operators.watermark.BridgedWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.operators.watermark.legacy.UpgradingWatermark;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 
 /** Selects the watermark rules of a source. */
 public final class WatermarkFactory {
     private WatermarkFactory() {}
 
     public static PartitionWatermark createForSource(JobSpec.Source source) {
+        boolean followsTimestamps =
+                source.eventTimeField() == null || source.decoding().readsOutput();
         return switch (source.mode()) {
-            case LIVE -> source.eventTimeField() == null ? new AppendTimeWatermark() : new UpgradingWatermark(source);
-            case BRIDGED -> source.eventTimeField() == null ? new AppendTimeWatermark() : new BridgedWatermark(source);
-            case BACKFILL -> new BackfillWatermark(source.maxOutOfOrdernessMs());
+            case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new UpgradingWatermark(source);
+            case BRIDGED -> followsTimestamps ? new AppendTimeWatermark() : new BridgedWatermark(source);
+            case BACKFILL -> new BackfillWatermark(source.buildOutOfOrderness().findValueAt(Watermarks.MIN));
         };
     }
 }

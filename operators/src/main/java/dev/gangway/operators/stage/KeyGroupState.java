@@ -1,6 +1,7 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.JobSpec;
 
 /** The state of one key group of one stage. It is a function of the key group's changelog, and outlives attempts. */
 public interface KeyGroupState {
@@ -23,8 +24,16 @@ public interface KeyGroupState {
     /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/standby-state.md. */
     long getMaxPromotedBytes();
 
-    /** A restore to watermark W applies the batches whose timestamp is above {@code W - getHistoryMs()}. */
+    /** The length of the changelog that a restore applies, unless an update has changed it recently. */
     long getHistoryMs();
+
+    /** A restore to {@code watermark} applies the batches whose timestamp is above the result. */
+    default long findHistoryStart(long watermark) {
+        return watermark - getHistoryMs();
+    }
+
+    /** Takes over the settings that an update may change, before each attempt. */
+    default void adoptSpec(JobSpec job) {}
 
     /**
      * Drops all state with an effective time of at least {@code watermark}.

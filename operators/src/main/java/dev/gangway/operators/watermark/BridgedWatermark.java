@@ -3,6 +3,7 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -16,17 +17,17 @@ public final class BridgedWatermark implements PartitionWatermark {
     /** A bridge that is less behind the log's clock is not reported as a hold. */
     private static final long MIN_REPORTED_LAG_MS = 1_000;
 
-    private final long maxOutOfOrdernessMs;
+    private final UpdatedDuration outOfOrderness;
     private long progressMs = Watermarks.MIN;
     private long clockMs = Watermarks.MIN;
 
     public BridgedWatermark(JobSpec.Source source) {
-        maxOutOfOrdernessMs = source.maxOutOfOrdernessMs();
+        outOfOrderness = source.buildOutOfOrderness();
     }
 
     @Override
     public long getWatermark() {
-        return progressMs <= 0 ? Watermarks.MIN : progressMs - maxOutOfOrdernessMs;
+        return progressMs <= 0 ? Watermarks.MIN : outOfOrderness.subtractFrom(progressMs);
     }
 
     @Override

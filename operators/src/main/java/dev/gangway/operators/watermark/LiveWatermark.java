@@ -3,6 +3,7 @@ package dev.gangway.operators.watermark;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdatedDuration;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
@@ -28,6 +29,7 @@ public final class LiveWatermark implements PartitionWatermark {
     private static final int MAX_PRODUCER_COUNT = 1024;
 
     private final JobSpec.Source source;
+    private final UpdatedDuration outOfOrderness;
     private final FaultHolds faults;
     /** The producers that may be steady or have a backlog. */
     private final List<ProducerHold> producers = new ArrayList<>();
@@ -40,6 +42,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     public LiveWatermark(JobSpec.Source source) {
         this.source = source;
+        outOfOrderness = source.buildOutOfOrderness();
         faults = new FaultHolds(source);
     }
 
@@ -68,14 +71,14 @@ public final class LiveWatermark implements PartitionWatermark {
         clockMs = Math.max(clockMs, newClockMs);
         faults.removeExpiredHolds(clockMs);
         if (bridgeProgressMs != ProgressHeader.NONE) {
-            watermark = Math.max(watermark, bridgeProgressMs - source.maxOutOfOrdernessMs());
+            watermark = Math.max(watermark, outOfOrderness.subtractFrom(bridgeProgressMs));
             return;
         }
         long boundMs = faults.limitClockMs(clockMs, allSteady);
         ProducerHold producer = findSlowestProducer(boundMs);
         boundMs = Math.max(
                 producer == null ? boundMs : producer.getProgressMs(clockMs), faults.getMinimumClockMs(clockMs));
-        watermark = Math.max(watermark, boundMs - source.maxOutOfOrdernessMs());
+        watermark = Math.max(watermark, outOfOrderness.subtractFrom(boundMs));
     }
 
     /** The producer that holds the watermark furthest below {@code limitMs}, if one does. */
@@ -159,7 +162,7 @@ public final class LiveWatermark implements PartitionWatermark {
         long startMs = sinceMs;
         if (clockMs == Watermarks.MIN && watermark != Watermarks.MIN) {
             // The rules of an earlier release may have been waiting for a producer.
-            startMs = Math.min(sinceMs, watermark + source.maxOutOfOrdernessMs());
+            startMs = Math.min(sinceMs, watermark + outOfOrderness.findValueAt(watermark));
         } else {
             advanceClock(sinceMs);
         }

@@ -87,11 +87,11 @@ final class ProducerHold {
 
     /** Whether even the newest record of the batch needs a hold to be on time. */
     static boolean isBehind(JobSpec.Source source, BatchSummary batch) {
-        return needsHold(source, batch.getAppendTimeMs() - batch.getNewestTimeMs());
+        return needsHold(source, batch, batch.getAppendTimeMs() - batch.getNewestTimeMs());
     }
 
-    private static boolean needsHold(JobSpec.Source source, long ageMs) {
-        return ageMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+    private static boolean needsHold(JobSpec.Source source, BatchSummary batch, long ageMs) {
+        return ageMs > REGULAR_GAP_MS && ageMs > source.buildOutOfOrderness().findValueAt(batch.getAppendTimeMs());
     }
 
     long getProducerId() {
@@ -172,7 +172,8 @@ final class ProducerHold {
      */
     void observeBatch(BatchSummary batch, boolean backlog, boolean duringFault) {
         long appendTimeMs = batch.getAppendTimeMs();
-        cadence.observeGap(batch, appendTimeMs - lastAppendMs, needsHold(source, batch.getDelayMs()), duringFault);
+        cadence.observeGap(
+                batch, appendTimeMs - lastAppendMs, needsHold(source, batch, batch.getDelayMs()), duringFault);
         lastAppendMs = appendTimeMs;
         closeTimeMs = NONE;
         // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.

@@ -24,7 +24,9 @@ public final class OutputSchemas {
         }
         return new TopicSchema(
                 JobSpec.Format.AVRO,
-                RowLayout.createLayout(job, window).buildAvroSchema().toString(),
+                RowLayout.createLayout(job, window)
+                        .buildAvroSchema(job.source().decoding().registry() != null)
+                        .toString(),
                 job.source().decoding().findRegistryUrl());
     }
 }

@@ -42,9 +42,16 @@ final class ControlFormats {
                     .writeLong(request.watermark())
                     .writeLong(request.committedEpoch())
                     .writeLong(request.committedWatermark())
-                    .writeBoolean(request.idle()),
+                    .writeBoolean(request.idle())
+                    .writeLong(request.inputWatermark()),
             in -> new CoordinatorMessage.PrepareEpoch(
-                    in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readBoolean(),
+                    in.readLong()));
 
     static final BinaryFormat<EpochPrepared> EPOCH_PREPARED = new BinaryFormat<>(
             EpochPrepared.class,

@@ -6,6 +6,7 @@ import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RetentionPin;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.WriterSchema;
 import dev.gangway.protocol.wire.MessageCodec;
 import dev.gangway.runtime.Address;
@@ -91,11 +92,24 @@ public sealed interface CoordinatorMessage {
      * Asks each member for its part of a commit at {@code watermark}, and names the last commit. No row waits for it.
      *
      * @param watermark every member has reported that it is durable
+     * @param inputWatermark if another job writes the input, its rows up to this watermark are visible
      * @param idle whether every member has reported that it is idle, so that barriers may be rare
      */
     record PrepareEpoch(
-            long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle)
-            implements CoordinatorMessage {}
+            long attempt,
+            long epoch,
+            long watermark,
+            long committedEpoch,
+            long committedWatermark,
+            boolean idle,
+            long inputWatermark)
+            implements CoordinatorMessage {
+        /** For a job that reads an input topic. */
+        public PrepareEpoch(
+                long attempt, long epoch, long watermark, long committedEpoch, long committedWatermark, boolean idle) {
+            this(attempt, epoch, watermark, committedEpoch, committedWatermark, idle, Watermarks.MIN);
+        }
+    }
 
     /**
      * Stops the tasks of {@code attempt}, and of older attempts of its job, and frees their state unless it is kept.

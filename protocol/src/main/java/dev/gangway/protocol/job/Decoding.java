@@ -2,6 +2,7 @@ package dev.gangway.protocol.job;
 
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,16 +14,32 @@ import org.jspecify.annotations.Nullable;
  * @param formerSchemas oldest first. The fields of each are a prefix of the fields of the next, and of the job's schema,
  *     unless the job has a registry
  * @param registry null if values are raw datums. Its URL is the only part of this record that the job file sets
+ * @param readsOutput whether another job writes the input. A row's timestamp is then its append time and its watermark
  */
 public record Decoding(
         boolean legacyRules,
         List<FormerSchema> formerSchemas,
-        @Nullable SchemaRegistry registry) {
-    public static final Decoding CURRENT = new Decoding(false, List.of(), null);
+        @Nullable SchemaRegistry registry,
+        UpdateHistory updates,
+        boolean readsOutput) {
+    public static final Decoding CURRENT = new Decoding(false, List.of(), null, UpdateHistory.EMPTY, false);
+
+    public Decoding {
+        // A request may omit the field.
+        updates = Objects.requireNonNullElse(updates, UpdateHistory.EMPTY);
+    }
+
+    public Decoding replaceUpdates(UpdateHistory newUpdates) {
+        return new Decoding(legacyRules, formerSchemas, registry, newUpdates, readsOutput);
+    }
 
     /** The decoding of a new job. */
     public static Decoding createDecoding(@Nullable String registryUrl) {
         return registryUrl == null ? CURRENT : CURRENT.replaceRegistry(new SchemaRegistry(registryUrl));
+    }
+
+    public Decoding replaceReadsOutput(boolean newReadsOutput) {
+        return new Decoding(legacyRules, formerSchemas, registry, updates, newReadsOutput);
     }
 
     public @Nullable String findRegistryUrl() {
@@ -30,7 +47,7 @@ public record Decoding(
     }
 
     public Decoding replaceRegistry(@Nullable SchemaRegistry newRegistry) {
-        return new Decoding(legacyRules, formerSchemas, newRegistry);
+        return new Decoding(legacyRules, formerSchemas, newRegistry, updates, readsOutput);
     }
 
     /** The schema of the records at which their partition's watermark is below {@code untilWatermark}. */
@@ -39,8 +56,8 @@ public record Decoding(
         public static final long NEXT_SWITCH = Watermarks.MAX;
     }
 
-    /** Replaces {@link FormerSchema#NEXT_SWITCH} by {@code watermark}. */
-    public Decoding completeSwitch(long watermark) {
+    /** Replaces {@link FormerSchema#NEXT_SWITCH} by {@code watermark}, and likewise {@link UpdateHistory#PENDING}. */
+    public Decoding completeSwitch(long watermark, long timeMs) {
         return new Decoding(
                 legacyRules,
                 formerSchemas.stream()
@@ -48,6 +65,8 @@ public record Decoding(
                                 ? new FormerSchema(former.schema(), watermark)
                                 : former)
                         .toList(),
-                registry);
+                registry,
+                updates.completeSwitch(watermark, timeMs),
+                readsOutput);
     }
 }

@@ -90,15 +90,33 @@ public record JobSpec(
                 .toList();
     }
 
-    /** How much input before a time can affect the rows from that time on. */
+    /** How much input before a time can affect the rows from that time on, with the current settings. */
     public long computeReadBackMs() {
-        return computeIdReadBackMs()
-                + windows.stream().mapToLong(Window::computeHistoryMs).max().orElse(0);
+        return computeReadBackMs(Watermarks.MAX);
     }
 
-    /** How much input before a time can affect which copies from that time on are canonical. */
-    public long computeIdReadBackMs() {
-        return source.maxClockSkewMs() + (deduplicate == null ? 0 : deduplicate.retentionMs());
+    /** How much input before {@code timeMs} can affect the rows from then on. */
+    public long computeReadBackMs(long timeMs) {
+        long windowMs =
+                windows.stream().mapToLong(Window::computeHistoryMs).max().orElse(0);
+        return windowMs + computeIdReadBackMs(timeMs - windowMs);
+    }
+
+    /** How much input before {@code timeMs} or a later time can affect which copies from then on are canonical. */
+    public long computeIdReadBackMs(long timeMs) {
+        return source.maxClockSkewMs()
+                + (deduplicate == null ? 0 : buildRetention().findLargestFrom(timeMs));
+    }
+
+    /** How long an id is retained. A job without deduplication accepts records that are late by the largest window size. */
+    public UpdatedDuration buildRetention() {
+        return new UpdatedDuration(
+                deduplicate == null ? MAX_DURATION_MS : deduplicate.retentionMs(),
+                source.decoding().updates().retentions());
+    }
+
+    public JobSpec replaceDecoding(Decoding decoding) {
+        return replaceSource(source.replaceSchema(source.schema(), decoding));
     }
 
     public JobSpec replaceStages(String newName, @Nullable Deduplicate newDeduplicate, List<Window> newWindows) {
@@ -144,8 +162,7 @@ public record JobSpec(
     }
 
     public JobSpec replaceRegistry(@Nullable SchemaRegistry registry) {
-        return replaceSource(
-                source.replaceSchema(source.schema(), source.decoding().replaceRegistry(registry)));
+        return replaceDecoding(source.decoding().replaceRegistry(registry));
     }
 
     public enum Format {
@@ -227,17 +244,30 @@ public record JobSpec(
                     Decoding.CURRENT);
         }
 
+        public UpdatedDuration buildOutOfOrderness() {
+            return new UpdatedDuration(maxOutOfOrdernessMs, decoding.updates().outOfOrderness());
+        }
+
+        public Source replaceTiming(long newMaxOutOfOrdernessMs, Mode newMode) {
+            return copySource(schema, decoding, newMaxOutOfOrdernessMs, newMode);
+        }
+
         public Source replaceSchema(@Nullable String newSchema, Decoding newDecoding) {
+            return copySource(newSchema, newDecoding, maxOutOfOrdernessMs, mode);
+        }
+
+        private Source copySource(
+                @Nullable String newSchema, Decoding newDecoding, long newMaxOutOfOrdernessMs, Mode newMode) {
             return new Source(
                     topic,
                     format,
                     newSchema,
                     eventTimeField,
-                    maxOutOfOrdernessMs,
+                    newMaxOutOfOrdernessMs,
                     maxClockSkewMs,
                     producerTimeoutMs,
                     failoverTimeoutMs,
-                    mode,
+                    newMode,
                     startFromMs,
                     retryTimeoutMs,
                     reconnectTimeoutMs,

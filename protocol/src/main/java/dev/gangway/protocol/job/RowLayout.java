@@ -101,6 +101,11 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
 
     /** Requires Avro input. */
     public Schema buildAvroSchema() {
+        return buildAvroSchema(false);
+    }
+
+    /** Defaults of -1 or null for the results keep the rows of different window sizes compatible in a schema registry. */
+    public Schema buildAvroSchema(boolean withDefaults) {
         List<Schema.Field> fields = new ArrayList<>();
         keyFields.forEach(field -> fields.add(new Schema.Field(field.name, requireNonNull(field.schema))));
         fields.add(new Schema.Field(WINDOW_END, Schema.create(Schema.Type.LONG)));
@@ -109,7 +114,13 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
             Schema type = result.isDecimal()
                     ? LogicalTypes.decimal(precision, result.scale).addToSchema(Schema.create(Schema.Type.BYTES))
                     : Schema.create(Schema.Type.LONG);
-            fields.add(new Schema.Field(result.name, result.isNullable() ? addNullBranch(type) : type));
+            Object defaultValue =
+                    result.isNullable() ? Schema.Field.NULL_DEFAULT_VALUE : result.isDecimal() ? new byte[] {-1} : -1L;
+            fields.add(new Schema.Field(
+                    result.name,
+                    result.isNullable() ? addNullBranch(type) : type,
+                    null,
+                    withDefaults ? defaultValue : null));
         }
         includedFields.forEach(
                 field -> fields.add(new Schema.Field(field.name, addNullBranch(requireNonNull(field.schema)))));

@@ -56,6 +56,7 @@ public sealed interface LogRequest {
     /**
      * Reads partitions of one input shard. The leader answers once its committed clock has reached {@code minClockMs},
      * and writes a clock entry if no batch advances it. So a reader asks in advance, and gets the input as it commits.
+     * An output shard answers at once; there {@code minClockMs} is a visible watermark of the job that writes it.
      *
      * @param topologyVersion a node with an older topology answers {@code RETRY}
      * @param untilFirstRecord whether the leader also answers as soon as one of the partitions has an unread record

@@ -100,7 +100,7 @@ public final class KeyGroupReplica {
     /** Makes a new replica skip the part of the changelog that no output after {@code position} depends on. */
     void startAt(long position) {
         startPosition = position;
-        resetVersion(Math.max(Watermarks.MIN, position - state.getHistoryMs()), position);
+        resetVersion(Math.max(Watermarks.MIN, state.findHistoryStart(position)), position);
     }
 
     boolean isCommitted() {
@@ -116,7 +116,7 @@ public final class KeyGroupReplica {
         long watermark = Math.min(base.watermark(), appliedThrough);
         if (position < startPosition
                 || Math.min(watermark, position) < releasedThrough
-                || watermark < position - state.getHistoryMs()) {
+                || watermark < state.findHistoryStart(position)) {
             return false;
         }
         resetVersion(watermark, position);

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The replicas of one job on one data loop: those that the current attempt owns, and copies of others. They stay valid
- * through a job update, which never changes a stage or reuses its id.
+ * through a job update, which never changes a stage's state or reuses its id.
  */
 public final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
@@ -36,6 +36,7 @@ public final class ReplicaStore {
      */
     public List<KeyGroupReplica> acquireReplicas(Deployment deployment, int memberIndex, Set<KeyGroupId> copyIds) {
 
+        replicas.values().forEach(replica -> replica.getState().adoptSpec(deployment.spec()));
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions());
         if (replicas.values().stream()
@@ -140,6 +141,7 @@ public final class ReplicaStore {
                 .findStage(id.stageId())
                 .createState(id.keyGroup(), deployment.findStage(id.stageId()).historyStart(), memory);
         KeyGroupReplica replica = new KeyGroupReplica(id, Objects.requireNonNull(state, "state"));
+        replica.getState().adoptSpec(deployment.spec());
         replica.startAt(position);
         closeReplica(replicas.put(id, replica));
         return replica;

@@ -130,6 +130,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                     false));
         } else if (state == State.RUNNING) {
             reports.accept(epochs.prepareEpoch(request));
+            source.advanceInputWatermark(request.inputWatermark());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.gangway.operators.source.UnknownSchemasException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
@@ -61,6 +62,9 @@ final class SourceTask {
     private final BarrierPacer barriers;
     private int unopenedShardCount;
     private long deletedThroughMs = Watermarks.MIN;
+    /** If another job writes the input, its rows up to this watermark are visible. */
+    private long inputWatermark = Watermarks.MIN;
+
     private boolean startCommitted;
     private long backpressureStartNs;
     private long backpressureNs;
@@ -106,6 +110,13 @@ final class SourceTask {
     void advanceJobWatermark(long watermark) {
         barriers.advanceJobWatermark(watermark);
         fetchers.forEach(fetcher -> fetcher.paused = false);
+    }
+
+    void advanceInputWatermark(long watermark) {
+        if (watermark > inputWatermark) {
+            inputWatermark = watermark;
+            resumeInput();
+        }
     }
 
     void markCommitted(long watermark) {
@@ -342,9 +353,14 @@ final class SourceTask {
                 return;
             }
             SourcePacer.FetchPlan plan = pacer.planFetch(partitionsByIndex.values());
+            boolean readsOutput = deployment.spec().source().decoding().readsOutput();
+            if (readsOutput && awaitsWriter(plan)) {
+                return;
+            }
             paused = plan.positions().isEmpty();
             if (!paused) {
-                long minClockMs = plan.hasBacklog() ? Watermarks.MIN : chooseMinClockMs(plan);
+                long minClockMs =
+                        readsOutput ? inputWatermark : plan.hasBacklog() ? Watermarks.MIN : chooseMinClockMs(plan);
                 boolean untilFirstRecord = barriers.isJobIdle();
                 submitRequest(
                         requestId -> new LogRequest.FetchInput(
@@ -358,6 +374,13 @@ final class SourceTask {
                         (response, payload) ->
                                 readInput(new FetchedInput((LogResponse.Input) response, payload, plan.cursors())));
             }
+        }
+
+        /** An output shard has no clock to wait for, so it answers at once. */
+        private boolean awaitsWriter(SourcePacer.FetchPlan plan) {
+            return !plan.hasBacklog()
+                    && deployment.spec().source().mode() != JobSpec.Mode.BACKFILL
+                    && plan.positions().stream().allMatch(position -> position.clockMs() >= inputWatermark);
         }
 
         /** Assumes that the watermark keeps its distance to the log's clock. */

@@ -58,7 +58,7 @@ final class LegacyWatermark implements PartitionWatermark {
             }
         }
         if (clockMs >= waitUntilMs) {
-            watermark = Math.max(watermark, boundMs - source.maxOutOfOrdernessMs());
+            watermark = Math.max(watermark, source.buildOutOfOrderness().subtractFrom(boundMs));
         }
     }
 

@@ -237,7 +237,8 @@ final class ProducerActivity {
 
     /** {@code delayMs} is the age of the batch's oldest recent record. */
     private void updateCredit(BatchSummary batch, long gapMs, long delayMs) {
-        boolean needsHold = delayMs > Math.max(source.maxOutOfOrdernessMs(), REGULAR_GAP_MS);
+        boolean needsHold =
+                delayMs > Math.max(source.buildOutOfOrderness().findValueAt(batch.getAppendTimeMs()), REGULAR_GAP_MS);
         if (gapMs <= (needsHold ? LONG_GAP_MS : REGULAR_GAP_MS)) {
             longGapCount = 0;
             if (batch.hasFlag(RecordBatches.ALL_PARTITIONS_FLAG)) {

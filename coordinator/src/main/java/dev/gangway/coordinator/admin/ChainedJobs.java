@@ -1,0 +1,40 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+
+/**
+ * The rules for a job that reads another job's output. The reader's watermark is the writer's visible one, so the topic
+ * must never get a row below that. A fill and a continued backfill write such rows. A refusal is an {@link AdminException}.
+ */
+final class ChainedJobs {
+    private ChainedJobs() {}
+
+    static void requireReadable(Metadata metadata, Topic input) {
+        Job writer = metadata.findJob(input.jobId());
+        if (writer != null
+                && !writer.state().hasEnded()
+                && writer.definition().listFillingStages().stream()
+                        .anyMatch(stage -> stage.outputTopicId() == input.info().id())) {
+            throw new AdminException(
+                    AdminError.Kind.CONFLICT,
+                    "source.topic: job " + writer.spec().name() + " is still computing "
+                            + input.info().name() + " from retained input");
+        }
+    }
+
+    /** Precedes each change of the stage that writes {@code topicId}. */
+    static void requireNoReader(Metadata metadata, int topicId) {
+        for (Job job : metadata.getJobs()) {
+            if (!job.state().hasEnded() && job.definition().inputTopicId() == topicId) {
+                throw new AdminException(
+                        AdminError.Kind.CONFLICT,
+                        "the stage that writes " + job.spec().source().topic() + " cannot change while job "
+                                + job.spec().name() + " reads that topic");
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.gangway.coordinator.admin;
+
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.shard.ShardPlacer;
+import dev.gangway.coordinator.topic.TopicOperations;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Builds the changes by which a finished backfill continues as a live job. A backfill keeps no state, so the job starts
+ * again, as if with {@code start_from} at the end of its rows. Its fence finds that time. The input up to the backfill's
+ * end offsets may still be in any order.
+ */
+final class LiveContinuation {
+    private LiveContinuation() {}
+
+    static boolean isRequested(Job job, JobSpec update) {
+        return job.state() == JobState.FINISHED
+                && update.source().mode() != JobSpec.Mode.BACKFILL
+                && job.spec().source().mode() == JobSpec.Mode.BACKFILL;
+    }
+
+    /** Leaves the job suspended. A refusal is an {@link AdminException}. */
+    static void reopenJob(Transaction transaction, Job job, JobSpec update, long timeMs) {
+        JobDefinition old = job.definition();
+        JobSpec merged = JobUpdates.mergeUpdate(old, update);
+        requireContinuable(transaction.getMetadata(), job, merged);
+        Topic input = transaction.getMetadata().getTopic(old.inputTopicId());
+        require(
+                Objects.equals(
+                                JobSchemas.mergeSchema(input, job, update).schema(),
+                                old.spec().source().schema())
+                        && merged.replicas().equals(old.spec().replicas())
+                        && merged.windows().equals(old.spec().windows())
+                        && Objects.equals(merged.deduplicate(), old.spec().deduplicate()),
+                "change its schema, replicas and stages in a later update");
+        Decoding decoding = merged.source().decoding();
+        JobSpec spec = merged.replaceDecoding(decoding.replaceUpdates(
+                new UpdateHistory(List.of(), decoding.updates().retentions(), UpdateHistory.PENDING, timeMs)));
+
+        List<Integer> shardIds = ShardPlacer.createChangelogShards(
+                transaction, job.id(), old.outputShardIds().size());
+        List<JobDefinition.Stage> stages = old.stages().stream()
+                .map(stage -> new JobDefinition.Stage(
+                        stage.stageId(),
+                        stage.outputTopicId(),
+                        TopicOperations.addTopic(
+                                transaction,
+                                spec.name() + ":" + job.id() + ":live-changelog-" + stage.stageId(),
+                                TopicKind.CHANGELOG,
+                                spec.maxParallelism(),
+                                shardIds,
+                                job.id(),
+                                null),
+                        stage.historyStart(),
+                        stage.historyMs(),
+                        false))
+                .toList();
+        transaction.addChange(new Change.ReopenJob(job.id()));
+        transaction.addChange(new Change.DefineJob(
+                job.id(),
+                new JobDefinition(
+                        spec,
+                        old.inputTopicId(),
+                        old.inputPartitionCount(),
+                        old.exceptionsTopicId(),
+                        stages,
+                        old.lastStageId(),
+                        old.outputShardIds(),
+                        shardIds,
+                        old.startMs(),
+                        0,
+                        old.removedStages(),
+                        true),
+                timeMs));
+        transaction.addChange(new Change.FenceJob(job.id(), null));
+        TopicOperations.applyOutputRetentions(transaction, update);
+    }
+
+    private static void requireContinuable(Metadata metadata, Job job, JobSpec spec) {
+        JobDefinition old = job.definition();
+        require(!spec.source().decoding().legacyRules(), "an earlier release stored it");
+        require(!job.committed().checkpoints().isEmpty(), "its end offsets were lost with the coordinators' data");
+        metadata.getTopics().stream()
+                .filter(topic -> topic.jobId() == job.id())
+                .forEach(topic ->
+                        ChainedJobs.requireNoReader(metadata, topic.info().id()));
+        require(
+                Stream.concat(
+                                Stream.of(old.inputTopicId(), old.exceptionsTopicId()),
+                                old.stages().stream().map(JobDefinition.Stage::outputTopicId))
+                        .allMatch(id -> id == Deployment.NO_TOPIC || metadata.findTopic(id) != null),
+                "one of its topics was deleted");
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new AdminException(AdminError.Kind.INVALID, "the backfill cannot continue as a live job: " + problem);
+        }
+    }
+}

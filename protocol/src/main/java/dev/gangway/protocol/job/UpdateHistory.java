@@ -1,0 +1,82 @@
+package dev.gangway.protocol.job;
+
+import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that a job had before its updates.
+ *
+ * @param outOfOrderness the former values of {@code source.max_out_of_orderness}, by the log's clock
+ * @param retentions the former values of {@code deduplicate.retention}, by effective time
+ * @param liveFromMs if the job continues a finished backfill, the effective time at which its rows ended; otherwise null
+ * @param backfillEndMs all input of that backfill was appended by this time; otherwise {@link Watermarks#MIN}
+ */
+public record UpdateHistory(
+        List<FormerValue> outOfOrderness,
+        List<FormerValue> retentions,
+        @Nullable Long liveFromMs,
+        long backfillEndMs) {
+    public static final UpdateHistory EMPTY = new UpdateHistory(List.of(), List.of(), null, Watermarks.MIN);
+
+    /** In place of a time that is known only when the job's writers are fenced. */
+    public static final long PENDING = Watermarks.MAX;
+
+    /** Covers the difference between the coordinator's clock and the log's. */
+    private static final long CLOCK_MARGIN_MS = 250;
+
+    /** Records the values of {@code old} that {@code update} changes. */
+    public UpdateHistory addChanges(JobSpec old, JobSpec update) {
+        return new UpdateHistory(
+                addValue(
+                        outOfOrderness,
+                        old.source().maxOutOfOrdernessMs(),
+                        update.source().maxOutOfOrdernessMs()),
+                addValue(
+                        retentions,
+                        old.buildRetention().currentMs(),
+                        update.buildRetention().currentMs()),
+                liveFromMs,
+                backfillEndMs);
+    }
+
+    /** A value that is replaced before its switch has ended never applies. */
+    private static List<FormerValue> addValue(List<FormerValue> values, long oldMs, long updateMs) {
+        return oldMs == updateMs || values.stream().anyMatch(value -> value.untilMs() == PENDING)
+                ? values
+                : Stream.concat(values.stream(), Stream.of(new FormerValue(oldMs, PENDING)))
+                        .toList();
+    }
+
+    /**
+     * Replaces {@link #PENDING}. No row from {@code watermark} on is written. A partition's watermark may be further, but
+     * no reader has seen a clock beyond {@code timeMs}.
+     */
+    UpdateHistory completeSwitch(long watermark, long timeMs) {
+        return new UpdateHistory(
+                endPendingValue(
+                        outOfOrderness, durationMs -> Math.max(watermark + durationMs, timeMs + CLOCK_MARGIN_MS)),
+                endPendingValue(retentions, durationMs -> watermark),
+                awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs,
+                backfillEndMs);
+    }
+
+    public boolean awaitsLiveStart() {
+        return liveFromMs != null && liveFromMs == PENDING;
+    }
+
+    private static List<FormerValue> endPendingValue(List<FormerValue> values, LongUnaryOperator endOfDuration) {
+        List<FormerValue> ended = new ArrayList<>();
+        long endMs = Long.MIN_VALUE;
+        for (FormerValue value : values) {
+            endMs = Math.max(
+                    endMs,
+                    value.untilMs() == PENDING ? endOfDuration.applyAsLong(value.durationMs()) : value.untilMs());
+            ended.add(new FormerValue(value.durationMs(), endMs));
+        }
+        return List.copyOf(ended);
+    }
+}

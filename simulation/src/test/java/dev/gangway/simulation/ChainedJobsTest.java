@@ -1,0 +1,102 @@
+package dev.gangway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A job reads the output of another one. */
+class ChainedJobsTest {
+    private static final long EARLIEST = JobSpec.Source.EARLIEST;
+    private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
+
+    private final CountingFixture fixture = new CountingFixture(3);
+    private final RecoveryFixture base = fixture.base;
+
+    private static JobSpec createWriter(JobSpec.Mode mode, JobSpec.Window... windows) {
+        return CountingFixture.createJob("writer", null, mode, EARLIEST, windows);
+    }
+
+    static JobSpec createReader(String topic, @Nullable String eventTimeField, String keyField) {
+        JobSpec.Source source = new JobSpec.Source(
+                topic, JobSpec.Format.JSON, null, eventTimeField, 0, 400, 500, 5_000, JobSpec.Mode.LIVE, EARLIEST);
+        JobSpec.Window window =
+                CountingFixture.createWindow(keyField, "chained").replaceStageId(1);
+        return new JobSpec("reader", 2, 1, 4, source, null, List.of(window), "reader-exceptions");
+    }
+
+    @Test
+    void rowsEqualThePlainRecountThroughFaultsAndASuspendedWriter() {
+        fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(2);
+        fixture.submitJob(createReader("writer-unique", "time", "merchant"));
+        for (SimulatedHost worker : base.cluster.getWorkers()) {
+            base.runForSeconds(2);
+            worker.killProcess();
+            worker.restartProcess();
+        }
+        base.runForSeconds(2);
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "writer")));
+        base.runForSeconds(15);
+        assertThat(base.getJob("reader").committedWatermark())
+                .isLessThanOrEqualTo(base.getJob("writer").committedWatermark());
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "writer")));
+        fixture.stopSending("reader");
+
+        fixture.assertRows("chained", "merchant", EARLIEST);
+        assertThat(fixture.readRows("reader-exceptions")).isEmpty();
+    }
+
+    @Test
+    void readerContinuesAtTheNewLeaderOfTheOutput() {
+        fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
+        fixture.submitJob(createReader("writer-unique", null, "merchant"));
+        IntStream.range(0, 300).forEach(index -> fixture.sendEvent(1, fixture.getTimeMs() + index));
+        base.simulator.runFor(Duration.ofMillis(450));
+        String leaderId =
+                base.cluster.getShard(base.cluster.getTopic("writer-unique"), 0).leader();
+        base.simulator.getHost(leaderId).killProcess();
+        base.runForSeconds(3);
+        base.simulator.getHost(leaderId).restartProcess();
+        fixture.stopSending("reader");
+
+        fixture.assertRows("chained", "merchant", EARLIEST);
+    }
+
+    @Test
+    void readerKeepsItsInputAndTheStageThatWritesIt() {
+        fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
+        fixture.submitJob(createReader("cards", "window_end", "card"));
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "reader")));
+        base.callAdmin((service, requestId) ->
+                service.alterTopic(new AdminRequest.AlterTopic(requestId, "cards", 1_000L, null, null)));
+        IntStream.range(0, 20).forEach(index -> fixture.sendEvent(1, fixture.getTimeMs() + index));
+        base.runForSeconds(20);
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "reader")));
+        fixture.stopSending("reader");
+
+        assertThat(fixture.readRows("chained")).hasSize(20).last().asString().contains("\"count_4s\":20");
+        assertThat(base.readRefusal((service, requestId) ->
+                        service.updateJob(new AdminRequest.UpdateJob(requestId, createWriter(JobSpec.Mode.LIVE)))))
+                .contains("while job reader reads that topic");
+    }
+
+    @Test
+    void readerFinishesWithABackfill() {
+        IntStream.range(0, 100).forEach(index -> fixture.sendEvent(1, 1_000_000 - index * 100L));
+        base.runForSeconds(1);
+        fixture.submitJob(createWriter(JobSpec.Mode.BACKFILL));
+        fixture.submitJob(createReader("writer-unique", "time", "merchant"));
+        fixture.waitForJob("reader", status -> status.state() == JobState.FINISHED);
+
+        fixture.assertRows("chained", "merchant", EARLIEST);
+    }
+}

@@ -1,0 +1,233 @@
+package dev.gangway.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Updates of retention, max_out_of_orderness, window sizes and mode keep the ids, and repeat no row. */
+class UpdatedSettingsTest {
+    private static final JobSpec.Window CARDS = CountingFixture.createWindow("card", "cards");
+    private static final long EARLIEST = JobSpec.Source.EARLIEST;
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+
+    private static JobSpec createJob(long retentionMs, long outOfOrdernessMs, JobSpec.Window... windows) {
+        JobSpec job = CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, EARLIEST, windows);
+        return job.replaceStages("job", new JobSpec.Deduplicate("id", retentionMs, "job-unique"), job.windows())
+                .replaceSource(job.source().replaceTiming(outOfOrdernessMs, JobSpec.Mode.LIVE));
+    }
+
+    private void restartWorkers() {
+        base.cluster.getWorkers().forEach(SimulatedHost::killProcess);
+        base.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+    }
+
+    /** Sends the id of {@code event} with the current time. */
+    private void sendRestampedCopy(CountingFixture.Event event) {
+        fixture.sendCopy(new CountingFixture.Event(event.id(), event.card(), event.merchant(), fixture.getTimeMs()));
+    }
+
+    private long countUniqueRows(CountingFixture.Event event) {
+        return fixture.readRows("job-unique").stream()
+                .filter(row -> row.startsWith("{\"id\":" + event.id() + ","))
+                .count();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longerRetentionKeepsTheRetainedIds(boolean restarts) {
+        fixture.submitJob(createJob(3_000, 300, CARDS));
+        CountingFixture.Event forgotten = fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(10);
+        CountingFixture.Event retained = fixture.sendEvent(2, fixture.getTimeMs());
+        base.runForSeconds(1);
+        assertThat(fixture.planUpdate(createJob(60_000, 300, CARDS)))
+                .containsExactly("change deduplicate.retention (ms) from 3000 to 60000");
+        fixture.updateJob(createJob(60_000, 300, CARDS));
+        base.runForSeconds(15);
+        if (restarts) {
+            restartWorkers();
+        }
+        fixture.sendCopy(forgotten);
+        fixture.sendCopy(retained);
+        sendRestampedCopy(retained);
+        fixture.stopSending("job");
+
+        assertThat(countUniqueRows(forgotten)).isOne();
+        assertThat(countUniqueRows(retained)).isOne();
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("expired", "\"event_id\":\"0\"");
+    }
+
+    @Test
+    void shorterRetentionAppliesFromTheUpdate() {
+        fixture.submitJob(createJob(60_000, 300, CARDS));
+        CountingFixture.Event event = fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(3);
+        sendRestampedCopy(event);
+        base.runForSeconds(1);
+        fixture.updateJob(createJob(2_000, 300, CARDS));
+        sendRestampedCopy(event);
+        fixture.stopSending("job");
+
+        assertThat(countUniqueRows(event)).isEqualTo(2);
+    }
+
+    @Test
+    void outOfOrdernessAppliesToTheRecordsAfterTheUpdate() {
+        fixture.submitJob(createJob(9_000, 300, CARDS));
+        fixture.sendEvent(1, fixture.getTimeMs());
+        for (long outOfOrdernessMs : new long[] {3_000, 100}) {
+            base.runForSeconds(5);
+            fixture.sendEvent(1, fixture.getTimeMs() - 2_000);
+            fixture.updateJob(createJob(9_000, outOfOrdernessMs, CARDS));
+            restartWorkers();
+        }
+        base.runForSeconds(5);
+        fixture.sendEvent(1, fixture.getTimeMs() - 2_000);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-exceptions"))
+                .allMatch(row -> row.contains("late"))
+                .map(row -> row.replaceFirst(".*\"event_id\":\"(\\d+)\".*", "$1"))
+                .containsExactlyInAnyOrder("1", "3");
+    }
+
+    /** The fill of the added stage reads across all of the updates. */
+    @Test
+    void rowsEqualThePlainRecountThroughUpdatesAndRestarts() {
+        fixture.submitJob(createJob(3_000, 300, CARDS));
+        fixture.startTraffic();
+        for (long[] settings : new long[][] {{8_000, 1_500}, {2_500, 50}, {4_000, 700}}) {
+            base.runForSeconds(3);
+            fixture.updateJob(createJob(settings[0], settings[1], CARDS));
+            restartWorkers();
+        }
+        base.runForSeconds(3);
+        fixture.updateJob(createJob(4_000, 700, CARDS, CountingFixture.createWindow("merchant", "merchants")));
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+        fixture.assertRows("merchants", "merchant", CountingFixture.findFirstRowTime(fixture.readRows("merchants")));
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+    }
+
+    /** Updates overlap with crashes and with each other. Odd seeds have two copies; a second job reads the unique rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void randomUpdatesAndCrashesChangeNoRow(int seed) {
+        Random random = new Random(seed);
+        int replicas = 1 + seed % 2;
+        fixture.submitJob(createJob(3_000, 300, CARDS).replaceReplicas(replicas));
+        fixture.submitJob(ChainedJobsTest.createReader("job-unique", "time", "merchant"));
+        fixture.startTraffic();
+        for (int step = 0; step < 6; step++) {
+            List<SimulatedHost> hosts =
+                    random.nextBoolean() ? base.cluster.getWorkers() : base.cluster.getCoordinators();
+            SimulatedHost host = hosts.get(random.nextInt(hosts.size()));
+            base.simulator.scheduleAction(Duration.ofMillis(random.nextInt(150)), () -> {
+                host.killProcess();
+                host.restartProcess();
+            });
+            fixture.updateJob(createJob(random.nextLong(2_500, 9_000), random.nextLong(20, 1_500), CARDS)
+                    .replaceReplicas(replicas));
+            base.simulator.runFor(Duration.ofMillis(random.nextInt(150, 2_000)));
+        }
+        fixture.stopSending("reader");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+        fixture.assertRows("chained", "merchant", EARLIEST);
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+    }
+
+    @Test
+    void newSizesContinueTheTopicWithCompleteCounts() {
+        JobSpec.Window shorter =
+                new JobSpec.Window(0, "card", List.of(1_000L), List.of("count_1s"), 1, JobSpec.Emit.ON_EVENT, "cards");
+        fixture.submitJob(createJob(3_000, 300, shorter));
+        fixture.startTraffic();
+        base.runForSeconds(6);
+        fixture.updateJob(createJob(3_000, 300, CARDS));
+        restartWorkers();
+        base.runForSeconds(6);
+        fixture.stopSending("job");
+
+        List<String> rows = fixture.readRows("cards");
+        List<String> newRows =
+                rows.stream().filter(row -> row.contains("count_4s")).toList();
+        assertThat(newRows)
+                .hasSizeBetween(1, rows.size() - 100)
+                .isEqualTo(fixture.recountRows("card", CountingFixture.findFirstRowTime(newRows)));
+        assertThat(removeCounts(rows)).isEqualTo(removeCounts(fixture.recountRows("card", EARLIEST)));
+    }
+
+    @Test
+    void continuedBackfillRepeatsNoClosedWindow() {
+        JobSpec.Window window = new JobSpec.Window(
+                0, "card", List.of(2_000L), List.of("count_2s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards");
+        JobSpec live = createJob(30_000, 300, window);
+        fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(1);
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+        base.runForSeconds(3);
+        fixture.sendEvent(1, fixture.getTimeMs());
+        fixture.updateJob(live);
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("cards")).hasSize(4).doesNotHaveDuplicates().allMatch(row -> row.endsWith(":1}"));
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+    }
+
+    private static List<String> removeCounts(List<String> rows) {
+        return rows.stream().map(row -> row.substring(0, row.indexOf("count_"))).toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishedBackfillContinuesAsALiveJob(boolean restarts) {
+        long nowMs = fixture.getTimeMs();
+        List<CountingFixture.Event> history = IntStream.range(0, 200)
+                .mapToObj(index -> fixture.sendEvent(index % 3, nowMs - index * 37 % 200 * 50L))
+                .toList();
+        fixture.appendValue(0, "malformed".getBytes(UTF_8));
+        base.runForSeconds(1);
+        JobSpec live = createJob(30_000, 300, CARDS);
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+        fixture.startTraffic();
+        history.forEach(fixture::sendCopy);
+        base.runForSeconds(2);
+
+        assertThat(fixture.planUpdate(live)).singleElement().asString().contains("continue the finished backfill");
+        fixture.updateJob(live);
+        if (restarts) {
+            restartWorkers();
+        }
+        base.runForSeconds(5);
+        fixture.stopSending("job");
+
+        assertThat(base.getJob("job").state()).isEqualTo(JobState.RUNNING);
+        fixture.assertRows("cards", "card", EARLIEST);
+        assertThat(fixture.readRows("job-unique")).hasSameSizeAs(fixture.readRows("cards"));
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("malformed");
+    }
+}
