@@ -33,3 +33,8 @@ A header alone cannot protect history, since a live job's watermark has followed
 ## The export's position
 
 `sendOffsetsToTransaction` is the usual way. But Kafka expires the offsets of a group without members after 7 days, and the export would then repeat every row. A compacted topic does not expire.
+
+## Check of the original case
+
+One run, with a `live` job, `max_out_of_orderness: 1s` and `--from latest`: `load --rate 3000 --duration 85s` wrote to a Kafka broker, and the import was paused for 65 s. None of the 255,000 records
+was late, `verify` printed `EXACT`, and Kafka's copy of `card-counts` had as many rows as ours, 252,374. Latency and the highest rate of one bridge process were not measured.
