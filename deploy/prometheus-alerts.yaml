@@ -34,6 +34,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job_name }} runs as a smaller group, for lack of slots."
+      - alert: GangwayJobCopyNotCurrent
+        expr: gangway_job_copy_current == 0 and on (job_name) gangway_job_state{state="RUNNING"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Copy {{ $labels.copy }} of {{ $labels.job_name }} is stopped or behind, so a failure of the other would stall the results."
       - alert: GangwayJobRestartingOften
         expr: sum by (job_name) (increase(gangway_job_restarts_total[15m])) > 3
         labels: {severity: warning}

@@ -25,11 +25,12 @@ failovers. That costs one command at the start, one for each new cause and one a
   It now keeps the last offset.
 - A topic without records looked delayed for ever, because its watermark trails the clock by `producer_timeout`. That would have raised the alert for every job before its first input.
 - A recovery repeated one cause three times in the history, with fewer nodes down each time. Causes that start alike now count as one.
+- The slowest worker was the one that finished a barrier last. The others wait for a slow worker and finish as late, so it is now the one with by far the most time in its operators.
 
 ## Check with real processes
 
 3 coordinators, 3 log nodes and 3 workers with `replicas: 2`, Chromium and Prometheus 2.42. 25 s after two log nodes were killed, the page said "delayed for 23.3 s" and named
 both, the latency was unknown, and `GangwayResultsDelayed` was firing with the same cause. After the active coordinator was killed too, the page had moved to its successor
-within the first second, and the duration continued.
+within the first second, and the duration continued. With mutual TLS and a paused coordinator, the page kept its last verdict for about 3 s, and was on the successor after 5 s.
 
 The page's refresh updates nodes in place. Pausing it while text is selected would have been simpler, but a forgotten selection would then keep a green verdict on the screen.

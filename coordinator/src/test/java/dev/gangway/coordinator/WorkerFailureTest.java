@@ -208,6 +208,20 @@ class WorkerFailureTest {
     }
 
     @Test
+    void statusNamesAWorkerOnlyWhileItIsSlow() {
+        SimulatedCluster cluster = startJob(5, 4);
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").metrics().slowestWorker()).isNull();
+
+        cluster.behavior.slowWorker = "worker-1";
+        cluster.waitUntilRunning("job", job -> "worker-1".equals(job.metrics().slowestWorker()), 25);
+
+        cluster.behavior.slowWorker = null;
+        cluster.runForMs(11_000);
+        assertThat(cluster.getJob("job").metrics().slowestWorker()).isNull();
+    }
+
+    @Test
     void workerThatKeepsDyingIsExcluded() {
         SimulatedCluster cluster = startJob(4, 4);
         for (int round = 0; round < 3; round++) {

@@ -68,6 +68,7 @@ class JobStatusTest {
         assertThat(job.metrics().outputLatency()).isNotNull();
         assertThat(job.metrics().inputLag()).isNotNull();
         assertThat(job.metrics().slowestWorker()).isNull();
+        assertThat(job.stages().get(0).rowsPerSecond()).isPositive();
         assertThat(job.incidents()).isEmpty();
     }
 

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +89,7 @@ final class JobStatusReader {
                         : job.definition().startMs(),
                 JobCoverage.describeCoverage(job, store.getCommitted().findFill(job)),
                 spec.source().topic(),
-                describeStages(spec, stageId -> metrics == null ? null : metrics.countRows(stageId)),
+                describeStages(spec, metrics),
                 copyStatuses.stream().flatMap(copy -> copy.workers().stream()).toList(),
                 copyStatuses.stream().mapToLong(JobStatus.Copy::restartCount).sum(),
                 copies.size() > 1 ? mergeRestarts(copies) : job.history().recentRestarts(),
@@ -203,7 +202,7 @@ final class JobStatusReader {
         return String.join("; ", reasons);
     }
 
-    private static List<JobStatus.Stage> describeStages(JobSpec spec, IntFunction<@Nullable Long> rowCounts) {
+    private static List<JobStatus.Stage> describeStages(JobSpec spec, @Nullable AttemptMetrics metrics) {
         List<JobStatus.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = spec.deduplicate();
         if (deduplicate != null) {
@@ -213,7 +212,8 @@ final class JobStatusReader {
                     "deduplicate",
                     deduplicate.keyField(),
                     deduplicate.outputTopic(),
-                    rowCounts.apply(stageId)));
+                    metrics == null ? null : metrics.countRows(stageId),
+                    metrics == null ? null : metrics.computeRowsPerSecond(stageId)));
         }
         for (JobSpec.Window window : spec.windows()) {
             stages.add(new JobStatus.Stage(
@@ -221,7 +221,8 @@ final class JobStatusReader {
                     "window",
                     window.describeKey(),
                     window.outputTopic(),
-                    rowCounts.apply(window.stageId())));
+                    metrics == null ? null : metrics.countRows(window.stageId()),
+                    metrics == null ? null : metrics.computeRowsPerSecond(window.stageId())));
         }
         return stages;
     }

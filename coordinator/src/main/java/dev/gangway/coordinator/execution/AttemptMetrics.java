@@ -17,7 +17,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleBinaryOperator;
@@ -31,8 +30,8 @@ public final class AttemptMetrics {
     private static final long RECENT_PERIOD_MS = 10_000;
     private static final long IDLE_LAG_PERIOD_MS = 1_000;
     private static final long MAX_SAMPLE_AGE_NS = TimeUnit.SECONDS.toNanos(3);
-    /** Some member always finishes a barrier last. It is slow only if it does so this long after the median member. */
-    private static final long MIN_SLOW_MEMBER_DELAY_MS = 50;
+    /** A member is slow if a barrier spends this much longer in its operators than in those of the median member. */
+    private static final long MIN_SLOW_MEMBER_EXCESS_US = 50_000;
 
     private static final int NO_MEMBER = -1;
 
@@ -43,7 +42,8 @@ public final class AttemptMetrics {
             boolean hasRates,
             double recordsPerSecond,
             double backpressureRatio,
-            double busyRatio) {}
+            double busyRatio,
+            Map<Integer, Double> rowsPerSecond) {}
 
     private final LeaderClock clock;
     private final Deployment deployment;
@@ -108,6 +108,10 @@ public final class AttemptMetrics {
         return sumMetric(metrics -> metrics.rowCountByStageId().getOrDefault(stageId, 0L));
     }
 
+    public @Nullable Double computeRowsPerSecond(int stageId) {
+        return combineRates(sample -> sample.rowsPerSecond().getOrDefault(stageId, 0.0), Double::sum);
+    }
+
     /** Adds the state bytes of each member to its worker's entry. */
     public void addStateBytes(Map<String, Long> bytesByWorker) {
         samples.forEach((member, sample) ->
@@ -132,11 +136,16 @@ public final class AttemptMetrics {
         long nowNs = clock.getNanoTime();
         Sample previous = samples.get(memberIndex);
         if (previous == null) {
-            samples.put(memberIndex, new Sample(metrics, nowNs, false, 0, 0, 0));
+            samples.put(memberIndex, new Sample(metrics, nowNs, false, 0, 0, 0, Map.of()));
             return;
         }
         double elapsedNs = (double) Math.max(1, nowNs - previous.timeNs());
         MemberMetrics old = previous.metrics();
+        Map<Integer, Double> rowsPerSecond = new TreeMap<>();
+        metrics.rowCountByStageId()
+                .forEach((stageId, rowCount) -> rowsPerSecond.put(
+                        stageId,
+                        (double) (rowCount - old.rowCountByStageId().getOrDefault(stageId, 0L)) * 1e9 / elapsedNs));
         samples.put(
                 memberIndex,
                 new Sample(
@@ -145,7 +154,8 @@ public final class AttemptMetrics {
                         true,
                         (double) (metrics.recordCount() - old.recordCount()) * 1e9 / elapsedNs,
                         Math.min(1, (double) (metrics.backpressureNs() - old.backpressureNs()) / elapsedNs),
-                        Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs)));
+                        Math.min(1, (double) (metrics.busyNs() - old.busyNs()) / elapsedNs),
+                        rowsPerSecond));
     }
 
     /** How far the committed watermark may trail because the job recently had no rows pending, and so committed rarely. */
@@ -182,24 +192,24 @@ public final class AttemptMetrics {
         long latencyUs = minShuffleUs + maxProcessingUs;
         commitLatenciesUs.addSample(latencyUs);
 
-        slowestMembers.addSample(
-                maxLatencyMs - findMedianLatencyMs(reports) >= MIN_SLOW_MEMBER_DELAY_MS
-                        ? slowest.memberIndex()
-                        : NO_MEMBER);
+        slowestMembers.addSample(findSlowMember(reports));
         steps.recordTrace(requireNonNull(slowest.slowestBarrier()), followsWallClock(slowest.watermark()));
         if (followsWallClock(slowest.watermark())) {
             outputLatenciesMs.addSample(Math.max(0, maxLatencyMs));
         }
     }
 
-    private static long findMedianLatencyMs(Collection<NodeMessage.EpochPrepared> reports) {
-        long[] latenciesMs = reports.stream()
-                .map(NodeMessage.EpochPrepared::slowestBarrier)
-                .filter(Objects::nonNull)
-                .mapToLong(BarrierTrace::computeLatencyMs)
-                .sorted()
-                .toArray();
-        return latenciesMs[(latenciesMs.length - 1) / 2];
+    /** Compares the time in operators, because the other members wait for a slow one and so finish as late. */
+    private static int findSlowMember(Collection<NodeMessage.EpochPrepared> reports) {
+        ToLongFunction<NodeMessage.EpochPrepared> operatorUs =
+                report -> requireNonNull(report.slowestBarrier()).sumOperatorUs();
+        List<NodeMessage.EpochPrepared> sorted = reports.stream()
+                .filter(report -> report.slowestBarrier() != null)
+                .sorted(Comparator.comparingLong(operatorUs))
+                .toList();
+        NodeMessage.EpochPrepared slowest = sorted.get(sorted.size() - 1);
+        long excessUs = operatorUs.applyAsLong(slowest) - operatorUs.applyAsLong(sorted.get((sorted.size() - 1) / 2));
+        return excessUs >= MIN_SLOW_MEMBER_EXCESS_US ? slowest.memberIndex() : NO_MEMBER;
     }
 
     private boolean followsWallClock(long watermark) {

@@ -49,7 +49,9 @@ function renderTimeliness(job, ...extras) {
   const lag = lagMs === null ? '' : `Committed rows are ${formatDuration(lagMs)} behind the log's clock; `
     + `up to ${formatDuration(allowedLagMs)} is on time.`;
   const coverage = job.coverage.map(limit => createElement('p', {class: 'warning'}, `Coverage: ${limit.detail}.`));
-  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, cause === '' ? lag : `Cause: ${cause}. ${lag}`, ...coverage, ...extras);
+  // A healthy job has short holds all the time.
+  const detail = cause === '' ? lag : `Cause: ${cause}. ${lag} ${describeHold(job.watermark_holder)}`;
+  renderVerdict(SEVERITY_BY_TIMELINESS[state], headline, detail, ...coverage, ...extras);
 }
 
 /** What is wrong beyond the selected job. */
@@ -70,7 +72,7 @@ function describeHold(holder) {
     return '';
   }
   const producer = holder.producer_id === null ? '' : `, producer ${holder.producer_id}`;
-  return `held by partition ${holder.partition}${producer} (${formatState(holder.hold.cause)})`;
+  return `The watermark is held by partition ${holder.partition}${producer} (${formatState(holder.hold.cause)}).`;
 }
 
 function createTiles(job) {
@@ -79,9 +81,9 @@ function createTiles(job) {
   const stateTile = createTile('State', formatState(job.state),
     job.reason || `attempt ${job.attempt}, ${job.running_tasks} tasks`, SEVERITY_BY_STATE[job.state]);
   const totalTiles = [
-    createTile('Records, job total', formatCount(totals.valid + totals.expired + totals.future + totals.malformed),
+    createTile('Total records', formatCount(totals.valid + totals.expired + totals.future + totals.malformed),
       `${formatCount(totals.duplicate)} duplicates dropped`),
-    createTile('Not on time, job total', formatCount(exceptions.reduce((sum, name) => sum + totals[name], 0)),
+    createTile('Total not on time', formatCount(exceptions.reduce((sum, name) => sum + totals[name], 0)),
       exceptions.map(name => `${formatCount(totals[name])} ${name}`).join(', ')),
   ];
   if (metrics === null) {
@@ -93,7 +95,7 @@ function createTiles(job) {
       metrics.commit_latency === null ? 'no rows became durable recently'
         : `commit ${formatDuration(metrics.commit_latency.p99_ms)}, epoch ${formatDuration(metrics.epoch_interval_ms)}`),
     createTile('Records per second', formatCount(metrics.records_per_second), `unread: ${formatCount(metrics.input_lag)}`),
-    createTile('Results lag', formatDuration(job.timeliness.lag_ms), describeHold(job.watermark_holder),
+    createTile('Results lag', formatDuration(job.timeliness.lag_ms), `limit ${formatDuration(job.timeliness.allowed_lag_ms)}`,
       job.timeliness.state === 'DELAYED' ? 'bad' : ''),
     ...totalTiles,
     createTile('State size', formatBytes(metrics.state_bytes), `retained ids: ${formatCount(metrics.retained_id_count)}`),
@@ -123,7 +125,7 @@ function renderCopies(job) {
 function renderJob(job, model) {
   updateContent('tiles', ...createTiles(job));
   updateContent('stage-summary', describeStages(job.metrics));
-  updateContent('stages', createStageGraph(job, (job.metrics && model.samples.at(-1)?.rows_per_second) ?? {}));
+  updateContent('stages', createStageGraph(job));
   updateContent('charts', ...CHARTS.map(chart => createChart(chart, model.samples, job.recent_restarts, model.time_ms)));
   renderCopies(job);
 }

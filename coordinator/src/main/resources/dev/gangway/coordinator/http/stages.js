@@ -56,8 +56,7 @@ class Graph {
   }
 }
 
-/** `rowsPerSecond` is by stage id. */
-export function createStageGraph(job, rowsPerSecond) {
+export function createStageGraph(job) {
   const graph = new Graph(computeBoxHeight(job));
   const inputRate = formatRate(job.metrics?.records_per_second);
   const backpressure = job.metrics?.backpressure_ratio ?? null;
@@ -71,7 +70,7 @@ export function createStageGraph(job, rowsPerSecond) {
     const box = graph.addBox(column, row, 'stage', stage.kind, `by ${stage.key_field}`);
     if (stage.output_topic !== null) {
       const topic = graph.addBox(windowColumn + 1, row, 'topic', stage.output_topic, 'output topic');
-      graph.addEdge(box, topic, formatRate(rowsPerSecond[stage.stage_id]));
+      graph.addEdge(box, topic, formatRate(stage.rows_per_second));
     }
     return box;
   };
@@ -86,7 +85,7 @@ export function createStageGraph(job, rowsPerSecond) {
   windows.forEach((stage, index) => {
     const box = addStage(stage, windowColumn, firstWindowRow + index);
     if (deduplicateBox) {
-      graph.addEdge(deduplicateBox, box, deduplicate.output_topic ? formatRate(rowsPerSecond[deduplicate.stage_id]) : '');
+      graph.addEdge(deduplicateBox, box, deduplicate.output_topic ? formatRate(deduplicate.rows_per_second) : '');
     } else {
       addSourceEdge(source, box);
     }

@@ -51,7 +51,7 @@ class DashboardBrowserTest {
                             "2M/s",
                             "wait 14%",
                             "connection closed");
-            assertThat(page).contains("class=\"restart\"", "held by partition 17, producer 4 (backlog)");
+            assertThat(page).contains("class=\"restart\"");
             assertThat(page)
                     .contains("&lt;img src=x", "<title>Results are on time · Gangway</title>")
                     .doesNotContain("<img", "slowest");
@@ -66,7 +66,8 @@ class DashboardBrowserTest {
 
             coordinator.outage = true;
 
-            assertThat(browser.waitForValue(VERDICT, "delayed for 45 s")).contains(StatusFixtures.OUTAGE);
+            assertThat(browser.waitForValue(VERDICT, "delayed for 45 s"))
+                    .contains(StatusFixtures.OUTAGE, "held by partition 17, producer 4 (backlog)");
             assertThat(browser.evaluateScript(TEXT))
                     .contains("Output latency, P99\nunknown", "unread: unknown", "12 late", "log outage\tongoing")
                     .doesNotContain("wait 0%", "NaN");

@@ -151,9 +151,10 @@ final class StatusFixtures {
                         null,
                         180L);
         List<JobStatus.Stage> stages = List.of(
-                new JobStatus.Stage(0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100),
-                new JobStatus.Stage(1, "window", "card_id", "card-counts", recordCount * 98 / 100),
-                new JobStatus.Stage(2, "window", "merchant_id", "merchant-counts", recordCount / 2));
+                new JobStatus.Stage(
+                        0, "deduplicate", "event_id", "unique-authorizations", recordCount * 99 / 100, 1.98e6),
+                new JobStatus.Stage(1, "window", "card_id", "card-counts", recordCount * 98 / 100, 1.96e6),
+                new JobStatus.Stage(2, "window", "merchant_id", "merchant-counts", recordCount / 2, 1e6));
         return new JobStatus(
                 name,
                 timeliness,

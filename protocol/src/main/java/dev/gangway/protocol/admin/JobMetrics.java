@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitLatency from the last source's barrier until its rows are durable
  * @param outputLatency the age of a barrier's oldest possible row when it becomes durable; null for a backfill
  * @param stepLatencies that age when the source sends the barrier, then each step until its rows are durable; only the known ones
- * @param slowestWorker the worker that finished most of the recent barriers long after the median member; usually null
+ * @param slowestWorker the worker whose operators took far longer than the median member's for most of the recent barriers; usually null
  * @param coveringOutOfOrdernessMs the {@code max_out_of_orderness} with which no event of this attempt would have been late; null if none was
  */
 public record JobMetrics(

@@ -86,7 +86,8 @@ public record JobStatus(
             String kind,
             String keyField,
             @Nullable String outputTopic,
-            @Nullable Long rowCount) {}
+            @Nullable Long rowCount,
+            @Nullable Double rowsPerSecond) {}
 
     /**
      * One restart of the task group.
