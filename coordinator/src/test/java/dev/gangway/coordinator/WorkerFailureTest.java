@@ -208,6 +208,19 @@ class WorkerFailureTest {
     }
 
     @Test
+    void delayAfterARestartIsNotAttributedToAProducer() {
+        // The watermarks of the fake workers start at 0, so the job is always delayed, and always has a producer's
+        // hold.
+        SimulatedCluster cluster = startJob(5, 4);
+        cluster.getHost("worker-1").killProcess();
+        cluster.runForMs(3_000);
+        assertThat(cluster.getJob("job").timeliness().cause()).startsWith("the job has restarted: worker worker-1");
+
+        cluster.runForMs(3_000);
+        assertThat(cluster.getJob("job").timeliness().cause()).isEqualTo("the watermark waits for steady producer 42");
+    }
+
+    @Test
     void statusNamesAWorkerOnlyWhileItIsSlow() {
         SimulatedCluster cluster = startJob(5, 4);
         cluster.runForMs(1_000);

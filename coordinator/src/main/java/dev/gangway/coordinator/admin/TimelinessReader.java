@@ -34,6 +34,8 @@ final class TimelinessReader {
     /** A new job must first commit. Rows flow without a coordinator, so a new one must first collect the missed commits. */
     private static final long STARTUP_MS = 2_000;
 
+    private static final long RECENT_RESTART_MS = 5_000;
+
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
@@ -85,7 +87,7 @@ final class TimelinessReader {
                 lagMs,
                 allowedLagMs,
                 Math.max(0, nowMs - (open == null ? deadlineMs : open.startMs())),
-                fault.isEmpty() ? describeRunningJob(metrics) : fault);
+                fault.isEmpty() ? describeRunningJob(job, metrics) : fault);
     }
 
     /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row. */
@@ -139,7 +141,7 @@ final class TimelinessReader {
         return outages.describeOutage(shardIds.map(metadata::getShard).toList());
     }
 
-    private static String describeRunningJob(@Nullable AttemptMetrics metrics) {
+    private String describeRunningJob(Job job, @Nullable AttemptMetrics metrics) {
         if (metrics == null) {
             return CATCHING_UP;
         }
@@ -150,8 +152,17 @@ final class TimelinessReader {
                     + " sends no measurements";
         }
         WatermarkHold hold = findHold(metrics);
-        if (hold != null) {
+        long nowMs = clock.getWallClockMs();
+        List<JobStatus.Restart> restarts = job.history().recentRestarts();
+        JobStatus.Restart restart = restarts.isEmpty() ? null : restarts.get(restarts.size() - 1);
+        boolean restarted = restart != null && Math.abs(nowMs - restart.timeMs()) < RECENT_RESTART_MS;
+        // Producers hold the watermark briefly all the time, and a restarted job replays such holds.
+        if (hold != null
+                && (hold.producerId() == null
+                        || (!restarted && nowMs + logClockOffsetMs - hold.sinceMs() > MAX_PROCESSING_LAG_MS))) {
             return "the watermark waits for " + hold.describeWait();
+        } else if (restart != null && restarted) {
+            return "the job has restarted: " + restart.cause();
         }
         String slowestId = metrics.findSlowestWorker();
         return slowestId == null ? CATCHING_UP : CATCHING_UP + ", and worker " + slowestId + " is the slowest";
