@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.execution;
 
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
@@ -27,7 +28,7 @@ final class EpochCommitter {
     /** While a command or a restart waits for the next commit. */
     private static final long URGENT_INTERVAL_MS = 10;
     /** While no member has rows pending. */
-    private static final long IDLE_INTERVAL_MS = 500;
+    private static final int IDLE_INTERVAL_MS = 500;
     /** An attempt that has waited this long for its input's watermark is running, although it has not advanced. */
     private static final long INPUT_WAIT_MS = 300;
     /** Bounds the commands that wait for the metadata log. */
@@ -101,7 +102,9 @@ final class EpochCommitter {
             driver.getMetrics().recordProgressGap(nowMs - Math.max(lastProgressMs, idle ? requestMs : 0));
             lastProgressMs = nowMs;
         }
-        driver.getMetrics().recordReports(collector.getReports());
+        if (!idle) {
+            driver.getMetrics().recordReports(collector.getReports());
+        }
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
         if (commit != null && pendingCommitCount < MAX_PENDING_COMMITS && isWorthCommitting(job, commit)) {
             proposeCommit(job, commit);
@@ -111,11 +114,12 @@ final class EpochCommitter {
         boolean staysIdle = !urgent && collector.isIdle();
         // The committed watermark is that of the previous request, and so up to two intervals old.
         driver.getMetrics().recordIdleLag(idle ? 2 * IDLE_INTERVAL_MS : 0);
-        long intervalMs = urgent ? URGENT_INTERVAL_MS : idle && staysIdle ? IDLE_INTERVAL_MS : INTERVAL_MS;
+        // Idle jobs commit at the same instants, so they share wake-ups and syncs.
+        long nextRequestMs = idle && staysIdle
+                ? Watermarks.roundDown(nowMs, IDLE_INTERVAL_MS) + IDLE_INTERVAL_MS
+                : requestMs + (urgent ? URGENT_INTERVAL_MS : INTERVAL_MS);
         long nextEpoch = collector.getEpoch() + 1;
-        clock.scheduleMs(
-                inputArrived ? 0 : Math.max(0, requestMs + intervalMs - nowMs),
-                () -> requestEpoch(nextEpoch, staysIdle));
+        clock.scheduleMs(inputArrived ? 0 : Math.max(0, nextRequestMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));
     }
 
     /** The next request ends the idle period on all members, so it is sent as soon as the current one is answered. */
