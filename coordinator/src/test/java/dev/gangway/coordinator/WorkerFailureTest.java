@@ -12,6 +12,8 @@ import dev.gangway.protocol.cluster.Deployment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerFailureTest {
     private static SimulatedCluster startJob(int workerCount, int parallelism) {
@@ -84,6 +86,24 @@ class WorkerFailureTest {
         assertThat(cluster.waitUntilRunning("job", job -> job.parallelism() == 4, 3)
                         .attempt())
                 .isEqualTo(attempt + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lostWorkerCausesOnePlannedMoveWhetherOrNotItReturns(boolean returns) {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, 8, 1);
+        cluster.submitJob("job", 5);
+        cluster.runForMs(1_000);
+        cluster.getHost("worker-0").killProcess();
+        cluster.runForMs(60_000);
+        assertThat(cluster.getJob("job").restartCount()).isEqualTo(1);
+
+        if (returns) {
+            cluster.getHost("worker-0").restartProcess();
+        }
+        cluster.runForMs(returns ? 30_000 : 250_000);
+        assertThat(cluster.getJob("job").restartCount()).isEqualTo(2);
+        assertThat(cluster.getJob("job").workers()).hasSize(returns ? 5 : 4);
     }
 
     @Test

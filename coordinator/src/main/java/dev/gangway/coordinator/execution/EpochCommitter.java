@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.execution;
 
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Session;
 import dev.gangway.coordinator.metadata.Change;
@@ -119,7 +118,8 @@ final class EpochCommitter {
                 ? Watermarks.roundDown(nowMs, IDLE_INTERVAL_MS) + IDLE_INTERVAL_MS
                 : requestMs + (urgent ? URGENT_INTERVAL_MS : INTERVAL_MS);
         long nextEpoch = collector.getEpoch() + 1;
-        clock.scheduleMs(inputArrived ? 0 : Math.max(0, nextRequestMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));
+        clock.scheduleMs(
+                inputArrived ? 0 : Math.max(0, nextRequestMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));
     }
 
     /** The next request ends the idle period on all members, so it is sent as soon as the current one is answered. */

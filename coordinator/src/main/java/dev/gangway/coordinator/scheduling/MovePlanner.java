@@ -3,6 +3,7 @@ package dev.gangway.coordinator.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.clock.RecentMaximum;
 import dev.gangway.coordinator.execution.AttemptDriver;
 import dev.gangway.coordinator.execution.Execution;
 import dev.gangway.coordinator.execution.JobExecutor;
@@ -46,6 +47,8 @@ public final class MovePlanner {
     private static final long GROW_DELAY_MS = 2_000;
     /** Balance is the least urgent reason for a restart, so the recovery from the last one completes first. */
     private static final long BALANCE_DELAY_MS = 15_000;
+    /** A lost worker usually returns, and one move then both uses it and evens out the load. */
+    private static final long WORKER_RETURN_PERIOD_MS = 150_000;
 
     /**
      * A loop with tasks loads at a limited rate, and a move without its copies stalls the group for the whole restore.
@@ -59,6 +62,7 @@ public final class MovePlanner {
     private final Membership membership;
     private final JobExecutor executor;
     private final WorkerPool pool;
+    private final RecentMaximum recentWorkerCounts;
     private final Map<Long, PlannedMove> movesByJobId = new TreeMap<>();
     /** Attempts that were balanced, and that only an added worker gives a reason to balance again. */
     private final Set<Long> balancedAttempts = new HashSet<>();
@@ -79,6 +83,7 @@ public final class MovePlanner {
         this.membership = membership;
         this.executor = executor;
         pool = new WorkerPool(membership);
+        recentWorkerCounts = new RecentMaximum(clock, WORKER_RETURN_PERIOD_MS);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::planMoves);
         clock.scheduleMs(ORPHAN_DELAY_MS, this::endOrphanedPreloads);
     }
@@ -133,6 +138,7 @@ public final class MovePlanner {
             return;
         }
         List<WorkerSlots> workers = pool.listUsableWorkers(metadata);
+        recentWorkerCounts.addValue(workers.size());
         Map<Long, Integer> allocation = WorkerPool.allocateSlots(metadata, workers);
         if (metadata.getJobs().stream()
                 .anyMatch(job ->
@@ -305,8 +311,9 @@ public final class MovePlanner {
         if (findUnusableWorker(current, workers) != null) {
             return true;
         }
-        long delayMs = target.parallelism() == current.parallelism() ? BALANCE_DELAY_MS : GROW_DELAY_MS;
-        return execution.getAgeMs() >= delayMs
+        boolean balanceIsDue =
+                execution.getAgeMs() >= BALANCE_DELAY_MS && workers.size() >= recentWorkerCounts.getMaximum();
+        return (target.parallelism() == current.parallelism() ? balanceIsDue : execution.getAgeMs() >= GROW_DELAY_MS)
                 && membership.getTimeSinceWorkerJoinMs() >= GROW_DELAY_MS
                 && execution.countRestoringMembers() == 0;
     }
