@@ -181,6 +181,30 @@ class SlowNodeTest {
     }
 
     @Test
+    void unevenlySlowWorkersOfOneHostCauseOneRestart() {
+        SimulatedCluster cluster = SimulatedCluster.createWithHosts(4, 4);
+        cluster.submitJob("job", 16);
+        cluster.runForMs(21_000);
+        for (int index = 0; index < 4; index++) {
+            cluster.throttleHost("worker-" + index, 230 + 40 * index, 30);
+        }
+        cluster.runForMs(20_000);
+        assertThat(cluster.getJob("job").restartCount()).isEqualTo(1);
+        assertThat(cluster.getJob("job").workers()).hasSize(12);
+    }
+
+    @Test
+    void slowestLogNodeStaysWhileTheMedianIsSlowToo() {
+        SimulatedCluster cluster = startJob();
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        cluster.logNodes.values().forEach(node -> node.stalledMs = 30);
+        cluster.runForMs(2_000);
+        cluster.logNodes.get("log-1").stalledMs = 200;
+        cluster.runForMs(5_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+    }
+
+    @Test
     void slowHostDoesNotDelayTheDetectionOfAPauseOnAnother() {
         SimulatedCluster cluster = startJob();
         cluster.throttleHost("log-1", 550, 30);

@@ -201,6 +201,29 @@ class WorkerFailureTest {
     }
 
     @Test
+    void framesThatFollowAHangAreNoBrokenLink() {
+        SimulatedCluster cluster = startJob(4, 4);
+        cluster.behavior.hungWorker = "worker-1";
+        cluster.runForMs(1_500);
+        cluster.behavior.hungWorker = null;
+        cluster.behavior.brokenLink = List.of("worker-1", "worker-2");
+        cluster.runForMs(400);
+        cluster.behavior.brokenLink = List.of();
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
+    }
+
+    @Test
+    void workerThatIsSlowWhileItCompilesKeepsItsTasks() {
+        SimulatedCluster cluster = startJob(5, 4);
+        cluster.behavior.slowWorker = "worker-1";
+        cluster.runForMs(15_000);
+        cluster.behavior.slowWorker = null;
+        cluster.runForMs(15_000);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
+    }
+
+    @Test
     void brokenLinkExcludesOneOfItsEnds() {
         SimulatedCluster cluster = startJob(5, 4);
         List<String> link = cluster.getJob("job").workers().subList(1, 3);
@@ -213,7 +236,7 @@ class WorkerFailureTest {
 
     @Test
     void workerWithSlowOperatorsLosesItsTasks() {
-        SimulatedCluster cluster = startJob(5, 4);
+        SimulatedCluster cluster = startJob(9, 8);
         cluster.behavior.slowWorker = "worker-1";
         JobStatus job =
                 cluster.waitUntilRunning("job", status -> !status.workers().contains("worker-1"), 25);

@@ -95,13 +95,9 @@ final class StallDetector {
                 : null;
         linksHealthyMs = host == null ? nowMs : linksHealthyMs;
         long timeoutMs = scaleTimeoutMs(STALL_TIMEOUT_MS, 4, membership.getTimeoutMs());
-        // While a worker is excluded, general packet loss is as likely as a second broken link.
-        boolean firstLink = membership.getExclusions().countExcluded(membership.getWorkers()) == 0;
         long linkTimeoutMs = scaleTimeoutMs(LINK_TIMEOUT_MS * (driver.hasCommitted() ? 1 : 2), 2, 0);
         // Members report at different instants, so only a wait that lasts is evidence.
-        if (host != null
-                && nowMs - linksHealthyMs > MAX_DELAY_MS
-                && stallMs >= (firstLink ? linkTimeoutMs : timeoutMs)) {
+        if (host != null && nowMs - linksHealthyMs > MAX_DELAY_MS && stallMs >= linkTimeoutMs) {
             String cause = "cannot exchange frames with another host";
             membership.excludeWorkers(host, Exclusions.Fault.BLOCKING, "is on a host that " + cause);
             return new AttemptFailure(null, "host " + host + " " + cause, false);

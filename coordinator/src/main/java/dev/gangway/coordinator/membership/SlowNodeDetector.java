@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
@@ -28,6 +29,8 @@ public final class SlowNodeDetector {
     private static final Role LOG_NODE = new Role(25, 1_500, 77);
     /** Moving a worker restarts its group, so it takes more evidence than moving a shard's leader. */
     private static final Role WORKER = new Role(100, 3_000, 223);
+    /** The workers of a slow host reach their limit at different times, and each would cause a restart. */
+    private static final Role WORKER_ON_SLOW_HOST = new Role(50, 1_500, WORKER.probeIntervalMs());
 
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
@@ -61,7 +64,7 @@ public final class SlowNodeDetector {
     private void checkLogNodes() {
         logNodes.forEach(node -> node.setWorkDelayMs(node.computeWriteDelayMs(logNodes)));
         Session.sendProbeUnlessPending(logNodes, clock.getNanoTime());
-        for (LogSession node : listSlowNodes(logNodes, LOG_NODE, 1)) {
+        for (LogSession node : listSlowNodes(logNodes, LOG_NODE)) {
             if (node.isLeader() && mayExcludeNode(logNodes)) {
                 exclusions.recordFault(node.getNodeId(), Exclusions.Fault.BLOCKING, CAUSE);
             }
@@ -76,15 +79,16 @@ public final class SlowNodeDetector {
                 .toList();
         probed.forEach(worker -> worker.sampleOperatorDelay(includeOperators));
         Session.sendProbeUnlessPending(probed, clock.getNanoTime());
-        List<String> slowHosts = listSlowNodes(probed, WORKER, 1).stream()
+        List<WorkerSession> slow = listSlowNodes(probed, WORKER);
+        List<String> slowHosts = slow.stream()
                 .filter(worker -> !worker.getLiveness().isWarmingUp(clock.getTimeMs()))
                 .map(Session::getHost)
                 .toList();
         if (!slowHosts.isEmpty() && mayExcludeNode(workers)) {
-            // The workers of a slow host reach the limit at different times, and each would cause a restart.
-            List<String> slowIds = listSlowNodes(probed, WORKER, 0.5).stream()
+            List<String> slowIds = Stream.concat(slow.stream(), listSlowNodes(probed, WORKER_ON_SLOW_HOST).stream())
                     .filter(worker -> slowHosts.contains(worker.getHost()))
                     .map(Session::getNodeId)
+                    .distinct()
                     .toList();
             slowIds.forEach(workerId -> exclusions.recordFault(workerId, Exclusions.Fault.BLOCKING, CAUSE));
             slowWorkerListener.accept(slowIds);
@@ -96,14 +100,14 @@ public final class SlowNodeDetector {
         return exclusions.countExcluded(nodes) < Math.max(1, nodes.size() / 4);
     }
 
-    /** The nodes that are not yet excluded, and reach {@code limitShare} of both limits. */
-    private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role, double limitShare) {
+    /** Leaves out the nodes that are already excluded. */
+    private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role) {
         long startMs = clock.getTimeMs() - role.periodMs();
         // A backlog saturates healthy nodes.
         boolean backlog = workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
         long limitMs = backlog ? BACKLOG_LIMIT_MS : role.limitMs();
         double medianMs = computeMedianMs(nodes, startMs);
-        double minDelayMs = limitShare * Math.max((double) limitMs, OUTLIER_FACTOR * medianMs);
+        double minDelayMs = Math.max((double) limitMs, OUTLIER_FACTOR * medianMs);
         return nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
                 .filter(node -> medianMs < limitMs && node.getDelays().computeSustainedMs(startMs) >= minDelayMs)
