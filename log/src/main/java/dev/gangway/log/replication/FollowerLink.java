@@ -23,7 +23,7 @@ final class FollowerLink implements PeerConnection.Listener {
      */
     private static final long MAX_UNSYNCED_BACKLOG_BYTES = CHUNK_BYTES;
 
-    private static final long KEEP_ALIVE_INTERVAL_MS = 500;
+    private static final long KEEP_ALIVE_INTERVAL_MS = 250;
 
     private final LocalNode node;
     private final Leader leader;
