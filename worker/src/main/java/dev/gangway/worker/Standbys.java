@@ -29,6 +29,8 @@ final class Standbys implements CopyFollower.Policy {
     /** Each read wakes the loop twice, and two seconds of changelog add only milliseconds to a promotion. */
     private static final long PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long IDLE_PASS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(8);
+
     private final LoopServices services;
     private final ReplicaStore store;
     private final GroupMember member;
@@ -36,6 +38,8 @@ final class Standbys implements CopyFollower.Policy {
 
     private final long startNs;
     private final CopyFollower follower;
+    private long passStartNs = Long.MIN_VALUE;
+    private long previousPassStartNs = Long.MIN_VALUE;
 
     /** {@code ids} is not empty. */
     Standbys(LoopServices services, ReplicaStore store, GroupMember member, List<KeyGroupId> ids) {
@@ -64,7 +68,9 @@ final class Standbys implements CopyFollower.Policy {
 
     @Override
     public @Nullable KeyGroupReplica openCopy(KeyGroupId id) {
-        return member.isRunning() && !member.isCatchingUp() && (store.hasReplica(id) || canAddCopy(id))
+        return member.isRunning()
+                        && !member.isCatchingUp()
+                        && (store.hasReplica(id) ? !areCopiesComplete() : canAddCopy(id))
                 ? store.openCopy(member.getDeployment(), id, member.getCommittedWatermark())
                 : null;
     }
@@ -96,14 +102,22 @@ final class Standbys implements CopyFollower.Policy {
 
     @Override
     public long getPassIntervalNs() {
-        return PASS_INTERVAL_NS;
+        return areCopiesComplete() ? IDLE_PASS_INTERVAL_NS : PASS_INTERVAL_NS;
     }
 
     @Override
-    public void onPassEnd() {}
+    public void onPassEnd() {
+        previousPassStartNs = passStartNs;
+        passStartNs = services.loop().getNanoTime();
+    }
 
     void close() {
         follower.close();
+    }
+
+    /** Whether a whole pass has read the changelogs since the job became idle. */
+    private boolean areCopiesComplete() {
+        return member.isJobIdleSince(previousPassStartNs);
     }
 
     private boolean canAddCopy(KeyGroupId id) {

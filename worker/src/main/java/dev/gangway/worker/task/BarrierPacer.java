@@ -32,6 +32,7 @@ final class BarrierPacer {
     private final ArrayDeque<Release> releases = new ArrayDeque<>();
 
     private long sentWatermark;
+    private long committedWatermark = Watermarks.MIN;
     private long committedBytes;
     private boolean jobIdle;
     /** No row may depend on where a job starts to read before that is committed. */
@@ -100,9 +101,9 @@ final class BarrierPacer {
         jobIdle = idle;
     }
 
-    /** Whether the records up to {@code maxEffectiveTime}, and those of earlier attempts, need no frequent barriers. */
+    /** Whether the records up to {@code maxEffectiveTime}, and those of earlier attempts, are committed and need no frequent barriers. */
     boolean isIdle(long maxEffectiveTime) {
-        return histogram.getJobWatermark() > Math.max(baseWatermark, maxEffectiveTime) + rowDelayMs + IDLE_DELAY_MS;
+        return committedWatermark > Math.max(baseWatermark, maxEffectiveTime) + rowDelayMs + IDLE_DELAY_MS;
     }
 
     void advanceJobWatermark(long watermark) {
@@ -115,6 +116,7 @@ final class BarrierPacer {
 
     void markCommitted(long watermark) {
         startCommitted = true;
+        committedWatermark = watermark;
         while (!releases.isEmpty() && releases.element().watermark <= watermark) {
             committedBytes = releases.remove().totalBytes;
         }

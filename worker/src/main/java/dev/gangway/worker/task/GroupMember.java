@@ -169,6 +169,11 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 || source.getPartitions().stream().anyMatch(partition -> partition.getLag() > MAX_STEADY_LAG);
     }
 
+    /** If so, the job's changelogs have been committed and unchanged since {@code timeNs}. */
+    public boolean isJobIdleSince(long timeNs) {
+        return source.isJobIdleSince(timeNs);
+    }
+
     public long getCommittedWatermark() {
         return epochs.getCommittedWatermark();
     }

@@ -66,6 +66,7 @@ final class SourceTask {
     private long inputWatermark = Watermarks.MIN;
 
     private boolean startCommitted;
+    private long idleSinceNs;
     private long backpressureStartNs;
     private long backpressureNs;
     private boolean backpressured;
@@ -134,10 +135,15 @@ final class SourceTask {
         return barriers.isIdle(maxEffectiveTime);
     }
 
+    boolean isJobIdleSince(long timeNs) {
+        return barriers.isJobIdle() && idleSinceNs <= timeNs;
+    }
+
     void setJobIdle(boolean idle) {
         if (idle != barriers.isJobIdle()) {
             if (idle) {
                 barriers.setJobIdle(true);
+                idleSinceNs = context.getServices().loop().getNanoTime();
             } else {
                 endIdlePeriod();
             }
