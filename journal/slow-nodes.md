@@ -1,5 +1,7 @@
 # Nodes that are slow but alive
 
+This entry describes release 0.2.0. [fewer-heuristics.md](fewer-heuristics.md) says which rules remain.
+
 **Problem.** In a run with 20 log hosts, one lost half of its cores. Its leaders moved only when an operation had stalled for 1.5 s. They returned
 when a timer expired, and each return cost up to 5 s of latency. A new active coordinator forgot the exclusion. The same host's heartbeat gaps
 raised every node's silence timeout. A slow worker was found after 10 to 20 s, and then kept its tasks for a whole preload.

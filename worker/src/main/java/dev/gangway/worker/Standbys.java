@@ -68,6 +68,11 @@ final class Standbys implements CopyFollower.Policy {
 
     @Override
     public @Nullable KeyGroupReplica openCopy(KeyGroupId id) {
+        if (!store.hasReplica(id) && canAddCopy(id)) {
+            // The other passes have not read this copy's changelog.
+            passStartNs = Long.MIN_VALUE;
+            previousPassStartNs = Long.MIN_VALUE;
+        }
         return member.isRunning()
                         && !member.isCatchingUp()
                         && (store.hasReplica(id) ? !areCopiesComplete() : canAddCopy(id))

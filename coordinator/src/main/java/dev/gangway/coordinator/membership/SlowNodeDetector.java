@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * Excludes the nodes that are far slower than their peers. A node's <em>delay</em> is the round trip of a probe through
- * its event loop, plus the time that its own work takes. See journal/slow-nodes.md.
+ * its event loop, plus the time that its own work takes. See journal/fewer-heuristics.md.
  */
 public final class SlowNodeDetector {
     public static final String CAUSE = "is far slower than its peers";
