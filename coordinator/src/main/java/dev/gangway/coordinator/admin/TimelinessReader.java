@@ -56,7 +56,7 @@ final class TimelinessReader {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is " + job.state());
         }
         long nowMs = clock.getWallClockMs();
-        boolean live = job.spec().source().mode() == JobSpec.Mode.LIVE;
+        boolean live = job.spec().source().mode() != JobSpec.Mode.BACKFILL;
         long watermark = store.getCommitted().listCopies(job).stream()
                 .mapToLong(Job::findEmittedWatermark)
                 .reduce(job.progress().visibleWatermark(), Math::max);
