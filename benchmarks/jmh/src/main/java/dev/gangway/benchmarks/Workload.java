@@ -56,7 +56,8 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         COLD_CACHES,
         /** This option and the following ones add rules to both window stages. */
         SUM,
-        MIN_MAX,
+        MIN,
+        MAX,
         /** The merchants of each card, and the cards of each merchant. */
         DISTINCT,
         /** A {@code where} and a {@code having} that every event and row satisfies. */
@@ -64,7 +65,9 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         /** Each stage has both key fields. */
         COMPOSITE,
         /** The event id and the amount. */
-        INCLUDE
+        INCLUDE,
+        /** Only the card stage gets the rules. */
+        PLAIN_MERCHANTS
     }
 
     /** {@code options} has names of {@link Option}, joined with "+". */
@@ -137,7 +140,9 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
                 everyWindow ? 10_000 : slideMs,
                 everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
                 keyField,
-                createRules(keyField.equals("card_id") ? "merchant_id" : "card_id"));
+                keyField.equals("card_id")
+                        ? createRules("merchant_id")
+                        : hasOption(Option.PLAIN_MERCHANTS) ? WindowRules.NONE : createRules("card_id"));
     }
 
     private WindowRules createRules(String otherKeyField) {
@@ -145,8 +150,10 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         if (hasOption(Option.SUM)) {
             aggregates.add(new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "amount_cents", null, null));
         }
-        if (hasOption(Option.MIN_MAX)) {
+        if (hasOption(Option.MIN)) {
             aggregates.add(new WindowRules.Aggregate("min", WindowRules.Function.MIN, "amount_cents", null, null));
+        }
+        if (hasOption(Option.MAX)) {
             aggregates.add(new WindowRules.Aggregate("max", WindowRules.Function.MAX, "amount_cents", null, null));
         }
         if (hasOption(Option.DISTINCT)) {

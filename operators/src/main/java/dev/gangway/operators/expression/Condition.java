@@ -29,16 +29,16 @@ public final class Condition {
     }
 
     private final List<String> fieldNames;
-    private final Predicate root;
+    private final @Nullable Predicate root;
 
     /** Every input satisfies a null {@code expression}. {@code fieldNames} names the arguments of {@link #isSatisfied}. */
     public Condition(@Nullable Expression expression, List<String> fieldNames) {
         this.fieldNames = fieldNames;
-        root = expression == null ? fields -> TRUE : compilePredicate(expression);
+        root = expression == null ? null : compilePredicate(expression);
     }
 
     public boolean isSatisfied(FieldValue[] fields) {
-        return root.evaluateTruth(fields) == TRUE;
+        return root == null || root.evaluateTruth(fields) == TRUE;
     }
 
     private Predicate compilePredicate(Expression node) {

@@ -24,12 +24,12 @@ public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRule
     }
 
     /**
-     * Sets the key of the next row, and appends the text of its record key. A composite key is a byte sequence with
+     * Appends the text of a record key. A composite key is a byte sequence with
      * the encodings of its parts, and its text is a JSON array with theirs.
      */
     public final void writeRecordKey(Key key, ByteWriter output) {
         if (keyParts.length == 1) {
-            keyParts[0].setEncoded(key.getBytes(), 0).writeText(output);
+            key.writeText(output);
             return;
         }
         compositeContent.clear();
@@ -44,14 +44,14 @@ public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRule
     }
 
     /**
-     * Appends the value of the row whose key {@link #writeRecordKey} has set.
+     * Appends the value of the row whose {@code key} was last passed to {@link #writeRecordKey}.
      *
      * @param included has the output of {@link FieldValue#writeEncoding} for each included field
      */
-    public final void writeValue(long windowEnd, FieldValue[] values, ByteReader included, ByteWriter row) {
+    public final void writeValue(Key key, long windowEnd, FieldValue[] values, ByteReader included, ByteWriter row) {
         int fieldIndex = 0;
         for (Key part : keyParts) {
-            writeKeyPart(fieldIndex++, part, row);
+            writeKeyPart(fieldIndex++, keyParts.length == 1 ? key : part, row);
         }
         writeLong(fieldIndex++, windowEnd, row);
         for (int index = 0; index < results.length; index++) {

@@ -125,8 +125,12 @@ final class AggregateTable {
 
     /** Loads what the expiry of the next {@code entryCount} entries of {@code cursor} updates, and overwrites their {@code addresses}. */
     void prefetchExpiry(WindowLog.Cursor cursor, int[] addresses, int entryCount, int sizeIndex) {
-        for (int index : invertibleIndexes) {
-            records.prefetchField(addresses, entryCount, wordIndexes[index] + accumulators[index].getWordCount() - 1);
+        if (addsValues()) {
+            int last = invertibleIndexes[invertibleIndexes.length - 1];
+            int lastField = wordIndexes[last] + accumulators[last].getWordCount() - 1;
+            for (int field = lastField; field > CountRecords.getCountField(sizeIndex); field -= CACHE_LINE_WORDS) {
+                records.prefetchField(addresses, entryCount, field);
+            }
         }
         for (int index : distinctIndexes) {
             pairs.prefetchField(
@@ -189,6 +193,16 @@ final class AggregateTable {
         int record = RecordPages.getOffset(address);
         for (int index : invertibleIndexes) {
             accumulators[index].addValue(words, record + wordIndexes[index], sizeIndex, values[offset + index], factor);
+        }
+    }
+
+    /** Adds an on-time entry to every size. */
+    void addNewEntry(int address, long time, long[] values) {
+        for (int sizeIndex = 0; sizeIndex < sizesMs.length && addsValues(); sizeIndex++) {
+            addValues(address, sizeIndex, values, 0, 1);
+        }
+        if (observesValues()) {
+            observeValues(address, time, values, 0);
         }
     }
 

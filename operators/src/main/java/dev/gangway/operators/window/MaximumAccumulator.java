@@ -18,8 +18,9 @@ import java.util.List;
 final class MaximumAccumulator implements Accumulator {
     private static final int HEADER_WORDS = 2;
     private static final int INLINE_CAPACITY = 3;
+    private static final int MIN_PAGED_WORDS = 16;
     private static final int MAX_PAGED_WORDS = 256;
-    private static final int MAX_CAPACITY_PER_ELEMENT = 8;
+    private static final int MAX_CAPACITY_PER_ELEMENT = 16;
     private static final long[] NO_WORDS = new long[0];
 
     private final int sign;
@@ -45,7 +46,13 @@ final class MaximumAccumulator implements Accumulator {
     @Override
     public long prefetchWords(long[] words, int offset) {
         long handle = words[offset + 1];
-        return handle == 0 ? 0 : getArray(handle, words)[getHeaderOffset(handle, offset)];
+        if (handle == 0) {
+            return 0;
+        }
+        // The smallest queue outside a record has this many words, so these loads need no bounds from its header.
+        long[] queue = getArray(handle, words);
+        int header = getHeaderOffset(handle, offset);
+        return queue[header] + queue[header + MIN_PAGED_WORDS / 2] + queue[header + MIN_PAGED_WORDS - 1];
     }
 
     @Override

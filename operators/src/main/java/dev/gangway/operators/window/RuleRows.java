@@ -50,6 +50,6 @@ final class RuleRows implements RecordBatchWriter.RowContent {
 
     @Override
     public void writeValue(ByteWriter output) {
-        encoder.writeValue(windowEnd, results, includedFields, output);
+        encoder.writeValue(key, windowEnd, results, includedFields, output);
     }
 }

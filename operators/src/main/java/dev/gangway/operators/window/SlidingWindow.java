@@ -223,11 +223,7 @@ final class SlidingWindow {
             int address = onTimeCursor.getAddress();
             records.addToAllCounts(address, Increments.getOnTimeCount(onTimeCursor.getIncrement()));
             if (aggregates != null) {
-                long[] values = onTimeCursor.readValues();
-                for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-                    aggregates.addValues(address, sizeIndex, values, 0, 1);
-                }
-                aggregates.observeValues(address, onTimeCursor.getTime(), values, 0);
+                aggregates.addNewEntry(address, onTimeCursor.getTime(), onTimeCursor.readValues());
             }
             markedCount += mark ? markRecord(address, markedCount, scratch) : 0;
             work++;
