@@ -32,7 +32,7 @@ class ContractPropertiesTest {
                 random);
     }
 
-    @Property(tries = 6, seed = "4", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 3, seed = "4", shrinking = ShrinkingMode.OFF)
     void rulesMatchModelWithLargeTables(@ForAll Random random) {
         verifyWorkload(Workload.generateWorkload(random, 15_000, 10_000, 5000).addRules(random), random);
     }

@@ -21,6 +21,7 @@ import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import net.sf.jsqlparser.parser.CCJSqlParserUtil;
 import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.parser.StringProvider;
 import net.sf.jsqlparser.parser.Token;
@@ -30,6 +31,7 @@ import net.sf.jsqlparser.schema.Column;
 /** Parses a SQL condition with JSqlParser, and converts the supported subset to an {@link Expression}. */
 public final class ExpressionParser {
     private static final int MAX_LENGTH = 4096;
+    private static final int MAX_PARENTHESIS_DEPTH = 32;
     private static final String SYNTAX =
             "a condition has fields, numbers, 'strings', TRUE, FALSE, + - *, = <> < <= > >=,"
                     + " IN, BETWEEN, IS NULL, NOT, AND, OR and parentheses";
@@ -40,6 +42,10 @@ public final class ExpressionParser {
     public static Expression parseCondition(String text) {
         if (text.isBlank() || text.length() > MAX_LENGTH) {
             throw new IllegalArgumentException("expected a condition of 1 to " + MAX_LENGTH + " characters");
+        }
+        // The parser's time grows steeply with the depth.
+        if (CCJSqlParserUtil.getNestingDepth(text) > MAX_PARENTHESIS_DEPTH) {
+            throw new IllegalArgumentException("the condition is nested too deeply");
         }
         CCJSqlParser parser = new CCJSqlParser(new StringProvider(text));
         try {
