@@ -129,7 +129,9 @@ public final class ShardLeaderSupervisor {
         }
         if (health.listHealthyReplicas(shard).size() < shard.countMajority()) {
             times.lastWorkingMs = clock.getTimeMs();
-        } else if (idleMs >= (serving ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS) << times.stallCount) {
+        } else if (idleMs
+                >= (serving && !isOtherNodeExcluded(shard) ? STALL_TIMEOUT_MS : ELECTION_TIMEOUT_MS)
+                        << times.stallCount) {
             // Only an outlier is replaced: its successor has not been slow during the stall.
             boolean electionHangs = !serving && idleMs >= MAX_ELECTION_TIMEOUT_MS;
             long healthySinceMs = clock.getTimeMs() - STALLED_OPERATION_MS - (STALL_TIMEOUT_MS << times.stallCount);
@@ -141,6 +143,13 @@ public final class ShardLeaderSupervisor {
             return successors;
         }
         return listPlannedSuccessors(shard);
+    }
+
+    /** Then the load is the likelier cause of a stall, and each change of a leader adds to it. */
+    private boolean isOtherNodeExcluded(ShardInfo shard) {
+        return store.getProposed().getLogNodes().stream()
+                .anyMatch(node -> !node.id().equals(shard.leader())
+                        && membership.getExclusions().isExcluded(node.id()));
     }
 
     /** The leader works, so it stays unless the change is certain to be quick. */
