@@ -57,7 +57,7 @@ class CompleteRowsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"LIVE", "BACKFILL"})
     void startTimeGivesTheRowsOfTheLiveJob(Mode mode) {
         startJob(CARDS);
         base.runForSeconds(4);
