@@ -15,6 +15,8 @@ POLL_INTERVAL_S = 0.05
 LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
 LOAD_HEAP_MIB_PER_PRODUCER = 512
 EVENTS_PER_PRODUCER = 400_000
+# Clients normally have hosts of their own, so they should not wait for a core behind the nodes. Only root can raise a priority.
+CLIENT_NICENESS = -10 if os.geteuid() == 0 else 0
 
 
 class Tools:
@@ -27,7 +29,7 @@ class Tools:
         self.cores = cores
         self.processes: dict[str, subprocess.Popen] = {}
 
-    def start_tool(self, name: str, arguments: list[Any], java_options: str, niceness: int = 0) -> None:
+    def start_tool(self, name: str, arguments: list[Any], java_options: str, niceness: int = CLIENT_NICENESS) -> None:
         command = ["nice", "-n", niceness, self.launcher, *arguments]
         command += [*self.client_arguments, "--report", self.get_report_path(name)]
         with self.get_output_path(name).open("w") as output:
