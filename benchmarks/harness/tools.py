@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, Optional
 
@@ -14,9 +15,9 @@ POLL_INTERVAL_S = 0.05
 # A preallocated heap keeps page faults and heap growth out of the schedule.
 LOAD_JAVA_OPTIONS = "-Xms{heap}m -Xmx{heap}m -Xmn{young}m -XX:+AlwaysPreTouch -XX:ParallelGCThreads=4"
 LOAD_HEAP_MIB_PER_PRODUCER = 512
-EVENTS_PER_PRODUCER = 400_000
+EVENTS_PER_PRODUCER = 250_000
 # Clients normally have hosts of their own, so they should not wait for a core behind the nodes. Only root can raise a priority.
-CLIENT_NICENESS = -10 if os.geteuid() == 0 else 0
+CLIENT_NICENESS = -15 if os.geteuid() == 0 else 0
 
 
 class Tools:
@@ -34,8 +35,12 @@ class Tools:
         command += [*self.client_arguments, "--report", self.get_report_path(name)]
         with self.get_output_path(name).open("w") as output:
             self.processes[name] = subprocess.Popen(
-                pin_command(self.cores, command), stdout=output, env={**os.environ, "GANGWAY_JAVA_OPTIONS": java_options}
+                pin_command(self.cores, command), stdout=output, env={**os.environ, "GANGWAY_JAVA_OPTIONS": java_options},
+                start_new_session=True,
             )
+        # With autogroups, Linux divides the CPU among sessions, of which each node has one, and nice acts only within a session.
+        with suppress(OSError):
+            Path(f"/proc/{self.processes[name].pid}/autogroup").write_text(str(niceness))
 
     def start_load(self, name: str, rate: int, arguments: list[Any]) -> float:
         """Returns the time of the load's first event, in epoch seconds."""
