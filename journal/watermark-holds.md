@@ -84,3 +84,31 @@ delays and covers an idle producer's refusal and retry (about 0.13 s). Covering 
 **Tuned clients** stalled for 5.2 to 7.5 s in pauses of 5 and 35 s and in a 20 s partition. The first recipe only shortened timeouts and backoffs, and left 390 records late: sticky partitioners moved to the
 failed node up to 15 s later, with stale metadata. Hence the metadata age of 1 s. It also had `enable.idempotence=true` for librdkafka 2.0.2. In one of four such runs, at a load average of 120, sends then
 failed with "out of order sequence number". The cause was not found, and the recipe no longer has that setting; it has one run without it, a 35 s pause, which was exact.
+
+## On several hosts
+
+On one 8-core host the fleet's 200 clients starve each other and the log, so a late record there says little. These runs give each fleet its own host, and the cluster three more.
+Each sends 5.6M records in 305 s through a kill, pauses of 0.1, 0.3, 5 and 35 s, a drain, a partition of 20 s and a restart of all nodes. A quarter of the runs each used Java keyed, Java without
+keys, and the two with librdkafka.
+
+The first 16 runs found three faults:
+
+| fault | late records | fix |
+|---|---|---|
+| a node that led nothing paused for 35 s; clients that started meanwhile waited 30 s for it | up to 12,000 | every silent node holds the watermark. That also removed the record of former leaders |
+| a resumed node took over 5 s to refuse librdkafka's backlog, so the wait of 2.5 s ended first | 345,000 in one run | a refusal holds at the refused batch's timestamp |
+| a Java client sent later batches to the new leader while earlier ones, which were stored, waited for the old one. Their retries were older than the last five batches and were refused until `delivery.timeout.ms`, each time blocking the partition for up to 1 s | up to 750, and failed sends | answer `DUPLICATE_SEQUENCE_NUMBER` |
+
+After the fixes, no send failed:
+
+| `max_out_of_orderness` | runs | late records |
+|---|---|---|
+| default | 8 | none in five; 1, 2 and 3 first records of idle producers in the others |
+| 50 ms | 4 | 316 to 18,320. All but 41 reached the log within 200 ms, with or without a fault: the delays of busy clients and of the network. 38 were librdkafka's retries after the partition, in one run |
+
+Stalls in the eleven runs that reported them, in s: kill 1.8 to 5.0; drain 2.0 to 4.5; 5 s pause 5.1 to 8.7; 35 s pause 27.7 to 38.9; partition 25.8 to 32.3; restart with a downtime of 4 s and more 16.3 to 28.1.
+
+The standard load at 20,000 events/s, on one host and once per fault (three times for the full disk), was exact through all twelve faults. It stalled for 0.3 s after a kill, 0.4 s in a drain and 1.1 to 1.3 s after a
+pause or a partition. A leader that stayed silent stalled the fleet for 75.0 to 76.2 s.
+
+**Open:** on an overloaded host, 200 cold Java clients took up to 2.8 s for their first records, which is beyond the cold start's wait.
