@@ -70,7 +70,9 @@ class SlotsTest {
             cluster.runSuccessfully("job cancel", jobs.get(winner).getName());
             cluster.forgetJobs();
         }
-        assertThat(cluster.queryJson("job list").findValuesAsText("state")).containsOnly("CANCELED");
+        assertThat(cluster.queryJson("job list").findParents("attempt"))
+                .map(job -> job.path("state").asText())
+                .containsOnly("CANCELED");
     }
 
     @Test

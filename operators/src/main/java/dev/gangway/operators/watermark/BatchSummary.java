@@ -14,6 +14,7 @@ public final class BatchSummary {
     private int recentRecordCount;
     private long oldestRecentTimeMs;
     private long newestTimeMs;
+    private long newestPastTimeMs;
     private long bridgeProgressMs;
 
     /**
@@ -31,6 +32,7 @@ public final class BatchSummary {
         recentRecordCount = 0;
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
+        newestPastTimeMs = Watermarks.MIN;
         bridgeProgressMs = ProgressHeader.NONE;
     }
 
@@ -40,6 +42,14 @@ public final class BatchSummary {
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
+        if (eventTimeMs <= appendTimeMs && eventTimeMs >= watermark) {
+            newestPastTimeMs = Math.max(newestPastTimeMs, eventTimeMs);
+        }
+    }
+
+    /** An event time after the append time says nothing about the producer's delay, so any on-time record before it prevails. */
+    void ignoreTimesAfterAppend() {
+        newestTimeMs = newestPastTimeMs == Watermarks.MIN ? newestTimeMs : newestPastTimeMs;
     }
 
     public void setBridgeProgressMs(long progressMs) {

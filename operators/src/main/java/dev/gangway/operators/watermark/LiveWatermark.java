@@ -98,6 +98,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void observeBatch(BatchSummary batch) {
+        batch.ignoreTimesAfterAppend();
         bridgeProgressMs = batch.getBridgeProgressMs();
         if (bridgeProgressMs != ProgressHeader.NONE) {
             return;

@@ -79,6 +79,16 @@ class FaultHoldTest extends PartitionDriver {
     }
 
     @Test
+    void eventTimeAfterTheAppendTimeDoesNotEndABacklog() {
+        produceFreshEvents(2000, 10);
+        reportPastFaults(700, LEADER_CHANGE);
+        appendEvents(newestMs + 10, nowMs + 5000, newestMs + 20);
+        advanceTime(5);
+        drainBacklog(20);
+        assertThat(lateCount).isZero();
+    }
+
+    @Test
     void waitDoesNotElapseDuringALaterUnavailability() {
         reportPastFaults(500, LEADER_CHANGE);
         advanceTime(999);
