@@ -19,11 +19,18 @@ final class FaultInjector {
         TWO_LOG_NODES,
         ALL_LOG_NODES,
         ALL_WORKERS,
+        /** All workers of one copy of a job with {@code replicas: 2}. */
+        ONE_COPY,
+        /** The same, and {@code durationMs} later a worker of the other copy. */
+        ONE_COPY_THEN_OTHER,
         ALL_COORDINATORS,
         WHOLE_CLUSTER;
 
         boolean includesLogNode() {
-            return this != WORKER && this != ALL_WORKERS && this != COORDINATOR_LEADER && this != ALL_COORDINATORS;
+            return switch (this) {
+                case WORKER, ALL_WORKERS, ONE_COPY, ONE_COPY_THEN_OTHER, COORDINATOR_LEADER, ALL_COORDINATORS -> false;
+                default -> true;
+            };
         }
     }
 
@@ -81,7 +88,14 @@ final class FaultInjector {
                 "%s on %s, attempt %d",
                 fault, nodes.stream().map(node -> node.get("id")).toList(), attempt);
         long startTime = System.currentTimeMillis();
-        cluster.sendSignal(fault.action() == Action.PAUSE ? "STOP" : "KILL", nodes);
+        String signal = fault.action() == Action.PAUSE ? "STOP" : "KILL";
+        if (fault.target() == Target.ONE_COPY_THEN_OTHER) {
+            cluster.sendSignal(signal, nodes.subList(0, nodes.size() - 1));
+            Thread.sleep(fault.durationMs());
+            cluster.sendSignal(signal, nodes.subList(nodes.size() - 1, nodes.size()));
+        } else {
+            cluster.sendSignal(signal, nodes);
+        }
         Thread.sleep(fault.durationMs());
         if (fault.action() == Action.PAUSE) {
             cluster.sendSignal("CONT", nodes);
@@ -142,6 +156,31 @@ final class FaultInjector {
                             .asLong()
                     > requestTime - 500;
         });
+        Cluster.waitUntil(
+                "every copy is current",
+                60_000,
+                () -> cluster.getJobStatus(Workload.JOB_NAME)
+                        .path("copies")
+                        .valueStream()
+                        .allMatch(copy -> copy.required("current").asBoolean()));
+    }
+
+    /** Returns the workers of a random copy and, if {@code includesOtherCopy}, then one worker of the other. */
+    private List<JsonNode> selectCopyWorkers(List<JsonNode> workers, boolean includesOtherCopy) {
+        JsonNode copies = cluster.getJobStatus(Workload.JOB_NAME).required("copies");
+        int copyIndex = random.nextInt(2);
+        List<JsonNode> ids = new ArrayList<>();
+        copies.required(copyIndex).required("workers").forEach(ids::add);
+        if (includesOtherCopy) {
+            JsonNode otherIds = copies.required(1 - copyIndex).required("workers");
+            ids.add(otherIds.required(random.nextInt(otherIds.size())));
+        }
+        return ids.stream()
+                .map(id -> workers.stream()
+                        .filter(node -> node.required("id").equals(id))
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
     }
 
     private List<JsonNode> selectNodes(JsonNode status, Target target) {
@@ -174,6 +213,7 @@ final class FaultInjector {
             case TWO_LOG_NODES -> List.of(logLeader, logNodes.get((logNodes.indexOf(logLeader) + 1) % logNodes.size()));
             case ALL_LOG_NODES -> logNodes;
             case ALL_WORKERS -> workers;
+            case ONE_COPY, ONE_COPY_THEN_OTHER -> selectCopyWorkers(workers, target == Target.ONE_COPY_THEN_OTHER);
             case ALL_COORDINATORS -> coordinators;
             case WHOLE_CLUSTER -> status.required("nodes").valueStream().toList();
         };

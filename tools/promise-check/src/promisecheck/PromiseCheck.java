@@ -30,6 +30,7 @@ public final class PromiseCheck {
             "sparse-30k",
             "sparse-80k",
             "large-group",
+            "two-copies",
             "sticky-1k",
             "sticky-100k");
 
@@ -165,6 +166,18 @@ public final class PromiseCheck {
                         1,
                         createFaults(random, Target.WORKER, Target.ONE_OF_EACH, Target.ALL_WORKERS)
                                 .subList(0, 8));
+            case "two-copies" ->
+                new LoadScenario(
+                        new Cluster.Shape(Cluster.LAUNCHER, 4, 3, Cluster.Shape.SMALL.options()),
+                        Workload.createRandom(random, 7, irregular).addSecondCopy(),
+                        1,
+                        List.of(
+                                new Fault(Target.ONE_COPY_THEN_OTHER, Action.KILL, random.nextInt(2_000, 5_000)),
+                                new Fault(Target.ONE_COPY, Action.KILL, 2_000),
+                                new Fault(Target.ONE_COPY_THEN_OTHER, Action.KILL, random.nextInt(50, 500)),
+                                new Fault(Target.ONE_COPY, Action.PAUSE, 4_000),
+                                new Fault(Target.ONE_OF_EACH, Action.KILL, 1_000),
+                                new Fault(Target.WHOLE_CLUSTER, Action.KILL, 1_000)));
             case "150-workers" ->
                 new LoadScenario(
                         new Cluster.Shape(Cluster.LAUNCHER, 150, 3, "--worker-heap 384m --data-loops 1"),

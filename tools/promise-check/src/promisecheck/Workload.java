@@ -11,6 +11,7 @@ record Workload(
         IdType idType,
         int partitionCount,
         int parallelism,
+        int copyCount,
         long outOfOrdernessMs,
         long retentionMs,
         List<Window> windows,
@@ -68,6 +69,7 @@ record Workload(
                 IdType.values()[random.nextInt(IdType.values().length)],
                 partitionCount,
                 random.nextInt(2, 6),
+                1,
                 traffic.isSticky() ? 50 : random.nextInt(40, 120),
                 random.nextInt(4) == 0 ? 0 : random.nextInt(2_000, 6_000),
                 windows,
@@ -78,7 +80,21 @@ record Workload(
     Workload scaleJob(int newParallelism) {
         long newRetentionMs = getStateDurationMs();
         return new Workload(
-                isJson, idType, partitionCount, newParallelism, outOfOrdernessMs, newRetentionMs, windows, traffic);
+                isJson,
+                idType,
+                partitionCount,
+                newParallelism,
+                copyCount,
+                outOfOrdernessMs,
+                newRetentionMs,
+                windows,
+                traffic);
+    }
+
+    /** The result deduplicates, so that every stage has two copies. */
+    Workload addSecondCopy() {
+        return new Workload(
+                isJson, idType, partitionCount, parallelism, 2, outOfOrdernessMs, getStateDurationMs(), windows, traffic);
     }
 
     boolean hasDeduplication() {
@@ -99,7 +115,7 @@ record Workload(
     }
 
     int getSlotCount() {
-        return parallelism * (1 + windows.size() + (hasDeduplication() ? 1 : 0));
+        return copyCount * parallelism * (1 + windows.size() + (hasDeduplication() ? 1 : 0));
     }
 
     List<String> listOutputTopics() {
@@ -125,6 +141,9 @@ record Workload(
                         outOfOrdernessMs,
                         CLOCK_SKEW_MS,
                         EXCEPTION_TOPIC));
+        if (copyCount > 1) {
+            text.append("replicas: %d\n".formatted(copyCount));
+        }
         if (hasDeduplication()) {
             text.append("deduplicate: {key: ref, retention: %dms, output: %s}\n".formatted(retentionMs, UNIQUE_TOPIC));
         }
