@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a voter does beyond Raft: the leader admits new incarnations and hands over when it cannot commit, and a
- * follower shortens the failover after the leader's process has ended. None of it affects safety.
+ * What a voter does beyond Raft: the leader admits new incarnations and hands over or steps down when it cannot
+ * commit, and a follower shortens the failover after the leader's process has ended. None of it affects safety.
  *
  * <p>Thread ownership: the supervisor's thread.
  */
@@ -32,6 +32,12 @@ final class VoterMaintenance {
      * has ended therefore blocks every other, until the leader steps down.
      */
     private static final long ADMISSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /**
+     * Ratis checks a leader's majority only after an election timeout without any proposal. Under load, a leader
+     * without one therefore stays leader, and restarted replicas wait for it instead of founding a new group.
+     */
+    private static final long LOST_MAJORITY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long STORAGE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -60,10 +66,27 @@ final class VoterMaintenance {
         maintainStorage(self);
         if (self.role() != ReplicaStatus.Role.LEADER) {
             replaceClosedLeader(self);
-        } else if (incarnation.maintainSession() > COMMIT_STALL_TIMEOUT_NS) {
+            return;
+        }
+        long stallNs = incarnation.maintainSession();
+        if (stallNs > LOST_MAJORITY_TIMEOUT_NS && !hasHealthyMajority(self)) {
+            stepDownWithoutMajority();
+        } else if (stallNs > COMMIT_STALL_TIMEOUT_NS) {
             transferLeadership(self);
         } else {
             admitIncarnation(self);
+        }
+    }
+
+    private boolean hasHealthyMajority(ReplicaStatus self) {
+        return 2 * (1 + findHealthyPeers(self).size()) > incarnation.getVoters().size();
+    }
+
+    /** Does not wait for {@code pendingChange}, which cannot commit either. */
+    private void stepDownWithoutMajority() throws IOException {
+        if (System.nanoTime() - lastChangeNs >= RETRY_DELAY_NS) {
+            LOG.info("Stepping down, because nothing commits and no majority of the voters responds");
+            trackChange(incarnation.transferLeadership(null));
         }
     }
 

@@ -188,6 +188,28 @@ class RatisMetadataLogTest {
     }
 
     @Test
+    void leaderThatLosesItsMajorityUnderLoadStepsDownSoThatTheGroupRecovers() {
+        startCluster(3);
+        TestReplica leader = cluster.waitForLeader();
+        List<String> followerIds = cluster.getNodeIds().stream()
+                .filter(nodeId -> !nodeId.equals(leader.getNodeId()))
+                .toList();
+        ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
+        try {
+            var unused = load.scheduleWithFixedDelay(leader::proposeZero, 0, 50, TimeUnit.MILLISECONDS);
+            followerIds.forEach(cluster::stopReplica);
+            cluster.startAll();
+            TestCluster.createWait()
+                    .until(() -> followerIds.stream()
+                            .allMatch(nodeId ->
+                                    cluster.getReplica(nodeId).getLog().getRecoveryStatus() == null));
+        } finally {
+            load.shutdownNow();
+        }
+        assertThat(cluster.waitForLeader().getValues()).startsWith(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L);
+    }
+
+    @Test
     void leadershipTransferKeepsProposalOrder() {
         startCluster(3);
         TestReplica leader = cluster.waitForLeader();
