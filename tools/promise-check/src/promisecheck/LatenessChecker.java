@@ -79,8 +79,12 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
                 .classifySends(lateSends);
         Report.printLine("late records by cause: %s", LateCause.countCauses(causes));
         for (int index = 0; index < causes.size(); index++) {
+            // Producer 0 of irregular traffic also sends event times that are ahead of its schedule.
+            boolean isOutOfOrder =
+                    workload.traffic().isIrregular() && lateSends.get(index).producer() == 0;
             report.checkPromise(
-                    "a record is late only if it was sent late, or through one of the four exceptions",
+                    "a record is late only if it was sent late, or through one of the four exceptions"
+                            + (isOutOfOrder ? " (producer with event times ahead)" : ""),
                     causes.get(index) != LateCause.UNEXPLAINED,
                     lateSends.get(index)::describeDelays);
         }
