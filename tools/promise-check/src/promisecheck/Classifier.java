@@ -9,8 +9,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import promisecheck.RecordingConsumer.Row;
 
-/** Checks each input record's class against the exceptions topic, and bounds the watermarks that are not reported. */
-record Classifier(Workload workload, Report report) {
+/**
+ * Checks each input record's class against the exceptions topic, and bounds the watermarks that are not reported.
+ *
+ * @param upgradeTime an earlier release appended the records before this time
+ */
+record Classifier(Workload workload, long upgradeTime, Report report) {
     /** {@code reason} is null without an exception row; otherwise both bounds are the reported watermark. */
     record ClassifiedRecord(
             SentRecord sent, @Nullable String reason, long minWatermark, long maxWatermark, boolean hasMissingKeyRow) {
@@ -100,9 +104,12 @@ record Classifier(Workload workload, Report report) {
                     exception == null ? null : exception.required("reason").asText();
             String expectedReason = getExpectedReason(record, minWatermark);
             boolean mayBeDroppedCopy = reason == null && "late".equals(expectedReason) && workload.hasDeduplication();
+            // Earlier releases report a missing window key as malformed, if they read the record before the upgrade.
+            boolean hasEarlierClass =
+                    record.appendTime < upgradeTime && record.event.account() == null && "malformed".equals(reason);
             report.checkPromise(
                     "each record gets the first class that applies",
-                    mayBeDroppedCopy || Objects.equals(reason, expectedReason),
+                    mayBeDroppedCopy || hasEarlierClass || Objects.equals(reason, expectedReason),
                     () -> record + " expected " + expectedReason + ", got " + exception);
             if (exception != null && workload.hasDeduplication() && !record.event.isMalformed()) {
                 report.checkPromise(

@@ -15,8 +15,12 @@ import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.FaultInjector.Action;
 import promisecheck.FaultInjector.Interval;
 
-/** Checks that no fault, and no pause of a steady producer, made a record late. */
-record LatenessChecker(Workload workload, List<Interval> faults, Report report) {
+/**
+ * Checks that no fault, and no pause of a steady producer, made a record late.
+ *
+ * @param upgradeTime an earlier release, which protects only steady producers, appended the records before this time
+ */
+record LatenessChecker(Workload workload, List<Interval> faults, long upgradeTime, Report report) {
     private static final long ACTIVE_GAP_MS = 50;
     private static final long ACTIVE_DURATION_MS = 1_000;
 
@@ -59,7 +63,7 @@ record LatenessChecker(Workload workload, List<Interval> faults, Report report) 
                         sent.readyTime,
                         sent.appendTime);
                 sends.add(send);
-                if (record.reason() != null) {
+                if (record.reason() != null && sent.appendTime >= upgradeTime) {
                     lateSends.add(send);
                 }
             }

@@ -67,16 +67,27 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         injector.getIntervals().forEach(new StallChecker(sent, output.values(), report)::checkStall);
 
         List<List<SentRecord>> input = logChecker.checkInput(workload.partitionCount(), sent, stored);
-        List<ClassifiedRecord> records = new Classifier(workload, report)
+        long upgradeTime = findUpgradeTime(injector.getIntervals());
+        List<ClassifiedRecord> records = new Classifier(workload, upgradeTime, report)
                 .classifyRecords(input, resultChecker.listRows(Workload.EXCEPTION_TOPIC)).stream()
                         .flatMap(List::stream)
                         .toList();
-        new LatenessChecker(workload, injector.getIntervals(), report).checkLateness(records);
+        new LatenessChecker(workload, injector.getIntervals(), upgradeTime, report).checkLateness(records);
         resultChecker.checkResults(records);
         if (report.hasViolations()) {
             Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
                     records.stream().map(ClassifiedRecord::toString)::iterator);
         }
+    }
+
+    /** Returns a time at which the earlier release had ended and this one had not started, or 0 without an upgrade. */
+    private long findUpgradeTime(List<FaultInjector.Interval> intervals) {
+        return intervals.stream()
+                .filter(interval -> !shape.launcher().equals(Cluster.LAUNCHER)
+                        && interval.fault().target() == FaultInjector.Target.WHOLE_CLUSTER)
+                .mapToLong(interval -> interval.startTime() + interval.fault().durationMs())
+                .findFirst()
+                .orElse(0);
     }
 
     private List<SentRecord> runProducers(String servers, FaultInjector injector, Random random, Report report)
