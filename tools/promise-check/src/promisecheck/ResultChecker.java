@@ -110,7 +110,9 @@ record ResultChecker(
                             ByteBuffer.wrap(copy.sent().event.value()))
                     && copy.getEventTime() >= copy.minWatermark()
                     && copies.stream()
-                            .noneMatch(other -> other.isReportedLate() && other.sent().event == copy.sent().event);
+                            .noneMatch(other -> other != copy
+                                    && other.sent().event == copy.sent().event
+                                    && (other.isReportedLate() || other.hasMissingKeyRow()));
             if (isUnreported && copy.getEventTime() < copy.maxWatermark() && !isEmittedOnTime) {
                 possiblyLate.add(copy);
             } else if (canonical.isEmpty()
