@@ -141,10 +141,7 @@ class ShardLossTest {
         fixture.submitJob(spec);
         fixture.produceRecords(TOPIC, 3);
         Map<SimulatedHost, Map<String, byte[]>> oldFiles = new LinkedHashMap<>();
-        List<String> directories = cluster.refreshTopology().shards().stream()
-                .filter(shard -> shard.kind() == TopicKind.CHANGELOG)
-                .map(shard -> "shards/" + shard.id())
-                .toList();
+        List<String> directories = listChangelogDirectories();
         for (SimulatedHost host : cluster.getLogNodes()) {
             oldFiles.put(
                     host,
@@ -180,6 +177,32 @@ class ShardLossTest {
         new OutputCheck(spec, fixture.history).checkRecount();
     }
 
+    /** The previous definition runs until the switch, so it needs the new changelogs too. */
+    @Test
+    void stateThatIsLostDuringAnUpdateIsComputedAgain() {
+        fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id"))));
+        fixture.produceRecords(TOPIC, 2);
+        List<String> directories = listChangelogDirectories();
+        for (SimulatedHost host : cluster.getLogNodes()) {
+            host.killProcess();
+            directories.forEach(host.getDisk()::deletePath);
+            host.restartProcess();
+        }
+        fixture.runForSeconds(5);
+        var unused = cluster.chooseAdminEndpoint()
+                .service()
+                .updateJob(new AdminRequest.UpdateJob("update", RecoveryFixture.createSpec(JOB, List.of())));
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.acceptDataLoss().jobs()).anyMatch(job -> job.effect().contains("has lost state"));
+        History refill = new History();
+        fixture.produceRecords(TOPIC, 2, refill);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+
+        assertEveryRecordIsProcessed(refill);
+    }
+
     @Test
     void jobThatHasLostInputRowsAndStateProcessesEveryNewRecord() {
         fixture.submitJob(JOB);
@@ -197,6 +220,13 @@ class ShardLossTest {
         fixture.awaitJobProgress();
 
         assertEveryRecordIsProcessed(refill);
+    }
+
+    private List<String> listChangelogDirectories() {
+        return cluster.refreshTopology().shards().stream()
+                .filter(shard -> shard.kind() == TopicKind.CHANGELOG)
+                .map(shard -> "shards/" + shard.id())
+                .toList();
     }
 
     private List<SimulatedDisk.Snapshot> takeSnapshots() {

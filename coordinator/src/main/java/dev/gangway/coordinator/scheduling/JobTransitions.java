@@ -42,7 +42,9 @@ public final class JobTransitions {
      * from the lost data, so it is fenced.  The metadata may also have lost the newest fence.
      */
     public static void restartWithoutState(Transaction transaction, Job job, String cause) {
-        transaction.addChange(new Change.FenceJob(job.id(), job.fence().pendingSwitch()));
+        // The transaction may have replaced the pending switch of the given job.
+        transaction.addChange(new Change.FenceJob(
+                job.id(), transaction.getMetadata().getJob(job.id()).fence().pendingSwitch()));
         if (job.needsSlots()) {
             stopJob(transaction, job, JobState.SUSPENDED, cause);
             stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, cause);
