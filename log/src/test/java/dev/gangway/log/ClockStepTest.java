@@ -79,6 +79,24 @@ class ClockStepTest {
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
     }
 
+    /** The first ping waits 200 ms for the paused peer, so the midpoint of its round trip is 100 ms ahead. */
+    @Test
+    void slowFirstPingDoesNotMoveTheClockOfANodeThatHasSeenItsStep() {
+        LogCluster cluster = createCluster(2);
+        cluster.getHost("log0").killProcess();
+        cluster.getHost("log1").pauseProcess();
+        cluster.getHost("log0").restartProcess();
+        cluster.runForMs(10);
+        stepClocks(cluster, 1, Duration.ofSeconds(2));
+        cluster.runForMs(200);
+        cluster.getHost("log1").resumeProcess();
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log0");
+        cluster.awaitHealthy();
+
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+    }
+
     @Test
     void neitherAShortSharedStepNorOneProducerAmongOthersMovesTheClock() {
         LogCluster cluster = createCluster(3);

@@ -108,8 +108,12 @@ final class LogClock {
             if (SteadyClock.isStep(2 * roundTripMs)) {
                 return;
             }
-            steadyClock.getTimeMs(node.getNanoTime());
-            steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - logClockMs - roundTripMs / 2);
+            // The estimate may be off by half of the round trip, so it replaces only a steady clock that is a step
+            // away.
+            long estimateMs = logClockMs + roundTripMs / 2;
+            if (SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - estimateMs)) {
+                steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - estimateMs);
+            }
         }
         if (!SteadyClock.isStep(2 * roundTripMs)) {
             peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
