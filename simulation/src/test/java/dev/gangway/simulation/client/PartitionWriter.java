@@ -5,6 +5,7 @@ import static dev.gangway.simulation.Invariants.require;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.cluster.Endpoint;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.verifier.recount.LogRecord;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 
 /** An idempotent producer's queue for one partition. Like a stock producer, it retries until it is acknowledged. */
 public final class PartitionWriter {
@@ -35,6 +37,7 @@ public final class PartitionWriter {
     private final int partition;
     private final List<Batch> unacknowledgedBatches = new ArrayList<>();
     private String leaderId;
+    private @Nullable Endpoint<PartitionService> lastEndpoint;
     private int nextSequence;
     private int sentCount;
     /** Responses to requests from before the last retry are ignored, as on a closed connection. */
@@ -75,25 +78,29 @@ public final class PartitionWriter {
     }
 
     private void sendBatches() {
+        // A stock client refreshes its metadata when a connection closes, even if no request is in flight.
+        if (sentCount == 0 && lastEndpoint != null && lastEndpoint.isReset()) {
+            leaderId = cluster.getShard(topic, partition).leader();
+        }
         while (!backingOff && sentCount < Math.min(MAX_IN_FLIGHT, unacknowledgedBatches.size())) {
             Batch batch = unacknowledgedBatches.get(sentCount++);
             int retryCountAtSend = retryCount;
-            cluster.getLogEndpoint(leaderId)
-                    .<PartitionService.ProduceResult>sendRequest(
-                            settings.requestTimeoutMs(),
-                            (service, reply) -> {
-                                ByteBuf data = encodeBatch(batch);
-                                service.appendBatches(
-                                        settings.producerId(),
-                                        topic.id(),
-                                        List.of(new PartitionService.ProducedBatch(partition, data, reply)));
-                                data.release();
-                            },
-                            result -> {
-                                if (retryCount == retryCountAtSend) {
-                                    handleResult(batch, result);
-                                }
-                            });
+            lastEndpoint = cluster.getLogEndpoint(leaderId);
+            lastEndpoint.<PartitionService.ProduceResult>sendRequest(
+                    settings.requestTimeoutMs(),
+                    (service, reply) -> {
+                        ByteBuf data = encodeBatch(batch);
+                        service.appendBatches(
+                                settings.producerId(),
+                                topic.id(),
+                                List.of(new PartitionService.ProducedBatch(partition, data, reply)));
+                        data.release();
+                    },
+                    result -> {
+                        if (retryCount == retryCountAtSend) {
+                            handleResult(batch, result);
+                        }
+                    });
         }
     }
 

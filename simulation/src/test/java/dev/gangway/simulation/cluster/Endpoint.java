@@ -26,10 +26,14 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         watchRequest(response, simulator.getCurrentTimeMs() + timeoutMs);
     }
 
+    /** Whether the process has ended, and its host has reset the clients' connections. */
+    public boolean isReset() {
+        return !process.isRunning() && process.getHost().isPoweredOn();
+    }
+
     private <T> void watchRequest(CompletableFuture<Optional<T>> response, long deadlineMs) {
         simulator.scheduleAction(CHECK_INTERVAL, () -> {
-            boolean reset = !process.isRunning() && process.getHost().isPoweredOn();
-            if (reset || simulator.getCurrentTimeMs() >= deadlineMs) {
+            if (isReset() || simulator.getCurrentTimeMs() >= deadlineMs) {
                 response.complete(Optional.empty());
             } else if (!response.isDone()) {
                 watchRequest(response, deadlineMs);
