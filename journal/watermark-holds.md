@@ -34,6 +34,11 @@ These were reasoned, and have unit tests.
 **A silence ended when any process answered.** The simulation's seeds 58 and 51 replaced a leader that had lost power. The new process answered, the hold ended, and
 clients waited 30 s on the old connections: 360 and 991 late records. A silence now ends only if the same process answers, or its host resets a connection.
 
+**A restart of all nodes erased a silence.** Of simulation seeds 20001 to 24000, eight had records that were 30 s late after a power loss of the cluster. In three, a host stayed off:
+the restarted leaders dated its silence from their own start, after the waiting records. A silence now takes over the start of a `reconnect` hold, at the price that partitions which recur
+within `reconnect_timeout` keep the watermark stopped. In five, the node returned on another host, so nothing looked silent. Nodes now ping the addresses that have left the topology, the stored one included.
+A refusal ends that at once, so a kill costs nothing. Treating every restart as a silence was rejected, since it would stall a clean restart for 75 s.
+
 **Removing the pause events.** Producers with few records per partition need the leader's help to be awaited without latency. A flag on each batch, "no such producer has paused since the
 previous batch", needs no events and no rate limit. But it advances the watermark only at batches. Cells are the P99 lag of the watermark in ms, in `TrafficModel`, 30 s, one seed:
 

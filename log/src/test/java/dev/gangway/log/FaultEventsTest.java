@@ -210,6 +210,50 @@ class FaultEventsTest {
         assertThat(decodeReports(new EventPoller(cluster).pollEvents(100))).startsWith(initialReports.get(0));
     }
 
+    /** No running node has seen the former process of log2, and its replacement answers at once. */
+    @ParameterizedTest(name = "powerLoss={0}")
+    @ValueSource(booleans = {false, true})
+    void hostThatIsReplacedDuringARestartIsSilentUnlessItRefusesConnections(boolean powerLoss) {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        if (powerLoss) {
+            cluster.getHost("log2").cutPower();
+        }
+        cluster.startNode("log2", "replacement");
+        cluster.runForMs(100);
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log0");
+
+        assertThat(getLast(pollReports(3_000)).ongoing()).isEqualTo(powerLoss ? Set.of(SILENT_NODE) : Set.of());
+    }
+
+    @Test
+    void restartWithAnOutdatedTopologyIsNoSilence() {
+        cluster.getHost("log1").killProcess();
+        cluster.getHost("log2").killProcess();
+        cluster.runForMs(200);
+        cluster.startNode("log2", "replacement");
+        cluster.runForMs(3_000);
+        cluster.getHost("log2").cutPower();
+        cluster.getHost("log1").restartProcess();
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log1");
+
+        assertThat(getLast(pollReports(3_000)).ongoing()).isEmpty();
+    }
+
+    @Test
+    void replacementOfASilentHostDoesNotRestartItsSilence() {
+        cluster.getHost("log2").cutPower();
+        pollReports(20_000);
+        cluster.startNode("log2", "replacement");
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log1");
+
+        assertThat(getLast(pollReports(1_000)).silenceMs()).isGreaterThan(20_000);
+    }
+
     @Test
     void refusalByAnotherNodeIsReportedAtOnce() {
         long refusalMs = getTimeMs();

@@ -3,9 +3,11 @@ package dev.gangway.log.fault;
 import static dev.gangway.log.fault.PeerPresence.RECONNECT_THRESHOLD_MS;
 import static dev.gangway.log.fault.PeerPresence.SILENCE_THRESHOLD_MS;
 
+import dev.gangway.log.replication.FormerAddresses;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the log may be keeping the producers of an input topic waiting. A stock producer that waits for one
@@ -36,6 +39,7 @@ public final class FaultDetector {
 
     private final LocalNode node;
     private final PauseDetector pauses;
+    private final FormerAddresses formerAddresses;
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new TreeMap<>();
     private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
@@ -64,10 +68,15 @@ public final class FaultDetector {
     public FaultDetector(LocalNode node) {
         this.node = node;
         pauses = new PauseDetector(node);
+        formerAddresses = new FormerAddresses(node, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
         startTimeMs = getTimeMs();
     }
 
-    public void start() {
+    /** {@code storedTopology} is null for a new data directory. */
+    public void start(@Nullable LogTopology storedTopology) {
+        if (storedTopology != null) {
+            formerAddresses.restoreTopology(storedTopology);
+        }
         pauses.runProbe();
     }
 
@@ -79,6 +88,10 @@ public final class FaultDetector {
     public void updateTopology() {
         long nowMs = getTimeMs();
         long runningMs = pauses.getRunningTimeMs();
+        formerAddresses.updateTopology(peerId -> {
+            PeerPresence peer = peersById.get(peerId);
+            return peer != null && (peer.hasEnded() || peer.mayHaveVanished(runningMs));
+        });
         Set<String> peerIds = node.getTopology().nodes().stream()
                 .map(LogNodeInfo::id)
                 .filter(nodeId -> !nodeId.equals(node.getId()))
@@ -118,6 +131,7 @@ public final class FaultDetector {
 
     /** {@code availableShardIds} are the input shards that this node leads and that accept batches. */
     public void handleTick(List<Integer> availableShardIds) {
+        formerAddresses.pingAddresses();
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
         blockedTopicIds = topicsById.keySet().stream()
                 .filter(topicId -> getUnavailableMs(topicId) > 0 || findSilenceMs(getTopic(topicId)) != NO_SILENCE)
@@ -159,6 +173,10 @@ public final class FaultDetector {
             recordVanishing(peer);
         }
         recordAnswer(peer, report);
+        // The stored topology may be of any age. A peer that started earlier reports the silences that still matter.
+        if (report.runningTimeMs() > pauses.getRunningTimeMs() + RECONNECT_THRESHOLD_MS) {
+            formerAddresses.removeStoredAddresses();
+        }
         report.availableShardIds().forEach(shardId -> markAvailable(shardId, peerId));
         for (int shardId : report.relayedShardIds()) {
             InputShard shard = shardsById.get(shardId);
@@ -297,6 +315,7 @@ public final class FaultDetector {
     private long findObservedSilenceMs(TopicFaults topic) {
         long runningMs = pauses.getRunningTimeMs();
         long shortestMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
+        shortestMs = Math.min(shortestMs, formerAddresses.findSilenceMs());
         for (Map.Entry<String, PeerPresence> peer : peersById.entrySet()) {
             if (peer.getValue().isSilent(runningMs) && !leadsAvailableShard(peer.getKey(), runningMs)) {
                 shortestMs = Math.min(shortestMs, peer.getValue().getSilenceMs(runningMs));

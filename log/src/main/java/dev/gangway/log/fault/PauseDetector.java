@@ -14,12 +14,14 @@ final class PauseDetector {
     private static final long THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private final LocalNode node;
+    private final long startNs;
     private long lastRunNs;
     private long totalPauseNs;
 
     PauseDetector(LocalNode node) {
         this.node = node;
-        lastRunNs = node.getNanoTime();
+        startNs = node.getNanoTime();
+        lastRunNs = startNs;
     }
 
     void runProbe() {
@@ -27,14 +29,14 @@ final class PauseDetector {
         getRunningTimeMs();
     }
 
-    /** A monotonic time that stands still during pauses. */
+    /** The time since the node's start, without its pauses. */
     long getRunningTimeMs() {
         long nowNs = node.getNanoTime();
         if (nowNs - lastRunNs > THRESHOLD_NS) {
             totalPauseNs += nowNs - lastRunNs;
         }
         lastRunNs = nowNs;
-        return TimeUnit.NANOSECONDS.toMillis(nowNs - totalPauseNs);
+        return TimeUnit.NANOSECONDS.toMillis(nowNs - startNs - totalPauseNs);
     }
 
     /** Includes a pause that has just ended, even if no probe has run since. */

@@ -59,6 +59,10 @@ final class PeerPresence {
         return ended && nowMs - endTimeMs <= 2 * SILENCE_THRESHOLD_MS;
     }
 
+    boolean hasEnded() {
+        return ended;
+    }
+
     boolean isSilent(long nowMs) {
         return !ended && !isAnswering(nowMs);
     }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What a log node tells its peers about the input topics.
  *
- * @param runningTimeMs a monotonic time of this incarnation that stands still while it is paused
+ * @param runningTimeMs the time since the start of this incarnation, without its pauses
  * @param availableShardIds the input shards that it leads and that accept producers' batches
  * @param relayedShardIds the input shards that other nodes have just reported to it as available, so that one broken
  *     link is not taken for a fault

@@ -6,6 +6,7 @@ import dev.gangway.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An outbound connection to another log node that reconnects after a close, a long silence or a change of address. */
@@ -16,6 +17,7 @@ final class PeerConnection implements Connection.Listener {
 
     private final LocalNode node;
     private final String peerId;
+    private final Supplier<@Nullable Address> addressSupplier;
     private final Listener listener;
     private @Nullable Connection connection;
     private @Nullable Address connectedAddress;
@@ -37,7 +39,13 @@ final class PeerConnection implements Connection.Listener {
         default void onPeerEnd(boolean refused) {}
     }
 
+    /** Follows the peer's address in the topology. */
     PeerConnection(LocalNode node, String peerId, Listener listener) {
+        this(node, peerId, () -> node.findAddress(peerId), listener);
+    }
+
+    PeerConnection(LocalNode node, String peerId, Supplier<@Nullable Address> addressSupplier, Listener listener) {
+        this.addressSupplier = addressSupplier;
         this.node = node;
         this.peerId = peerId;
         this.listener = listener;
@@ -50,7 +58,7 @@ final class PeerConnection implements Connection.Listener {
         established |= connection != null && connection.getPendingBytes() == 0;
         long silenceMs = getSilenceMs();
         long ageMs = node.getElapsedMs(connectNs);
-        Address address = node.findAddress(peerId);
+        Address address = addressSupplier.get();
         if (connection != null
                 && (Math.min(silenceMs, ageMs) > SILENCE_TIMEOUT_MS || !Objects.equals(address, connectedAddress))) {
             closeConnection();

@@ -66,7 +66,8 @@ public final class LogService implements CoordinatorSession.Listener {
                 .network()
                 .listen(config.address(), connection -> new InboundConnection(node, connection, shards, metadataStore));
         coordinator.start();
-        services.faults().start();
+        MetadataCopy copy = metadataStore.getCopy();
+        services.faults().start(copy == null ? null : copy.topology());
         node.getLoop().executeTask(this::handleTick);
     }
 

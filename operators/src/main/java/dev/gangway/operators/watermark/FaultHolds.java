@@ -80,12 +80,15 @@ final class FaultHolds {
         return report.delayMs() < FaultReport.MAX_DELAY_MS ? creationMs : Math.min(creationMs, getEarliestStartMs());
     }
 
-    /** A fault that ends or explains an ongoing one concerns the same waiting producers, so it takes over its start. */
+    /** A fault that ends, explains or prolongs another concerns the same waiting producers, so it takes over its start. */
     private void addHold(Hold hold) {
         for (Hold cause : holds) {
-            if (cause.ongoing
-                    && (cause.fault == Fault.UNAVAILABLE
-                            || (cause.fault == Fault.SILENT_NODE && hold.fault == Fault.RECONNECT))) {
+            boolean explains = cause.fault == Fault.UNAVAILABLE
+                    || (cause.fault == Fault.SILENT_NODE && hold.fault == Fault.RECONNECT);
+            // A reconnecting producer may send its backlog to the silent node, and a restarted leader cannot date a
+            // silence.
+            boolean prolongs = cause.fault == Fault.RECONNECT && hold.fault == Fault.SILENT_NODE;
+            if ((cause.ongoing && explains) || prolongs) {
                 hold.startMs = Math.min(hold.startMs, cause.startMs);
                 hold.irregularProducers |= cause.irregularProducers;
             }

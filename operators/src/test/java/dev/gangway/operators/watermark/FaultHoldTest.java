@@ -132,6 +132,15 @@ class FaultHoldTest extends PartitionDriver {
     }
 
     @Test
+    void silenceAfterARestartHoldsFromBeforeTheRestart() {
+        reportPastFaults(5000, LEADER_CHANGE, RECONNECT);
+        advanceTime(299);
+        reportFaults(1, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, 300));
+        assertHeldFor(startMs, 44_700);
+        assertFollowsClock();
+    }
+
+    @Test
     void lackOfSpaceHoldsForAsLongAsItLasts() {
         reportOngoingFaults(NO_SPACE);
         advanceTime(3_600_000);

@@ -1,0 +1,114 @@
+package dev.gangway.log.replication;
+
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.runtime.Address;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Pings the addresses that log nodes no longer have, until their hosts answer or refuse a connection. Clients may still
+ * wait on connections to a silent one, although its node already answers at another address.
+ */
+public final class FormerAddresses {
+    private final LocalNode node;
+    private final long silenceThresholdMs;
+    private final long maxSilenceMs;
+    private final List<Probe> probes = new ArrayList<>();
+
+    private List<LogNodeInfo> previousNodes = List.of();
+    private boolean previousNodesStored;
+
+    private final class Probe implements PeerConnection.Listener {
+        final Address address;
+        final boolean stored;
+        final PeerConnection connection;
+        boolean answered;
+
+        Probe(LogNodeInfo formerNode, boolean stored) {
+            this.stored = stored;
+            address = formerNode.address();
+            connection = new PeerConnection(node, formerNode.id(), formerNode::address, this);
+        }
+
+        @Override
+        public void onConnect() {}
+
+        @Override
+        public void onMessage(PeerMessage message, ByteBuf payload) {
+            answered = true;
+        }
+
+        @Override
+        public void onDisconnect() {}
+
+        @Override
+        public void onPeerEnd(boolean refused) {
+            answered = true;
+        }
+    }
+
+    /** An address counts as silent after {@code silenceThresholdMs}, and is forgotten after {@code maxSilenceMs}. */
+    public FormerAddresses(LocalNode node, long silenceThresholdMs, long maxSilenceMs) {
+        this.node = node;
+        this.silenceThresholdMs = silenceThresholdMs;
+        this.maxSilenceMs = maxSilenceMs;
+    }
+
+    /** Precedes the first {@link #updateTopology}, so that a change during this node's downtime is found too. */
+    public void restoreTopology(LogTopology storedTopology) {
+        previousNodes = storedTopology.nodes();
+        previousNodesStored = true;
+    }
+
+    /** {@code isStateKnown} tells by node id whether the previous address is already known to be closed or silent. */
+    public void updateTopology(Predicate<String> isStateKnown) {
+        List<LogNodeInfo> nodes = node.getTopology().nodes();
+        Predicate<Address> isCurrent =
+                address -> nodes.stream().anyMatch(info -> info.address().equals(address));
+        removeProbes(probe -> isCurrent.test(probe.address));
+        for (LogNodeInfo previous : previousNodes) {
+            if (!isCurrent.test(previous.address()) && !isStateKnown.test(previous.id())) {
+                probes.add(new Probe(previous, previousNodesStored));
+            }
+        }
+        previousNodes = nodes;
+        previousNodesStored = false;
+    }
+
+    /** Forgets the addresses that only the stored topology had. */
+    public void removeStoredAddresses() {
+        removeProbes(probe -> probe.stored);
+    }
+
+    /** Called on every tick. */
+    public void pingAddresses() {
+        removeProbes(probe -> probe.answered || probe.connection.getSilenceMs() > maxSilenceMs);
+        for (Probe probe : probes) {
+            probe.connection.maintainConnection();
+            probe.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
+        }
+    }
+
+    /** The shortest silence of a former address, or {@link Long#MAX_VALUE} if none is silent. */
+    public long findSilenceMs() {
+        long shortestMs = Long.MAX_VALUE;
+        for (int index = 0; index < probes.size(); index++) {
+            Probe probe = probes.get(index);
+            long silenceMs = probe.connection.getSilenceMs();
+            if (!probe.answered && silenceMs > silenceThresholdMs) {
+                shortestMs = Math.min(shortestMs, silenceMs);
+            }
+        }
+        return shortestMs;
+    }
+
+    private void removeProbes(Predicate<Probe> condition) {
+        for (Probe probe : probes.stream().filter(condition).toList()) {
+            probe.connection.closeConnection();
+            probes.remove(probe);
+        }
+    }
+}
