@@ -86,7 +86,7 @@ class JobLifecycleTest {
         cluster.waitUntil(() -> cluster.getJob("job").state() == JobState.FINISHED, 1);
         cluster.runForMs(10);
         assertThat(cluster.getJob("job").committedWatermark()).isEqualTo(Watermarks.MAX);
-        assertThat(cluster.workers.values()).noneMatch(FakeWorker::holdsState);
+        assertThat(cluster.workers.values()).noneMatch(FakeWorker::hasState);
         assertThat(getAssignment().pins()).isEmpty();
         assertThat(getAssignment().topology().shards()).noneMatch(shard -> shard.kind() == TopicKind.CHANGELOG);
         assertThat(getAssignment().fences()).hasSize(1);
@@ -137,7 +137,7 @@ class JobLifecycleTest {
         JobStatus job = cluster.getJob("job");
         assertThat(job.state()).isEqualTo(JobState.FAILED);
         assertThat(job.reason()).contains(workerId, "state exceeds the memory limit");
-        assertThat(cluster.workers.values()).noneMatch(FakeWorker::holdsState);
+        assertThat(cluster.workers.values()).noneMatch(FakeWorker::hasState);
         assertThat(cluster.changeJob("job", AdminService::resumeJob).attempt()).isEqualTo(2);
     }
 

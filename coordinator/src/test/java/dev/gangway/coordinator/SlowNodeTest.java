@@ -94,7 +94,7 @@ class SlowNodeTest {
     }
 
     @Test
-    void leaderIsBlamedForItsCommitDelayOnlyIfItsFollowersAreFast() {
+    void leaderIsExcludedForItsCommitDelayOnlyIfItsFollowersAreFast() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
         cluster.submitJob("job", 3);
         cluster.runForMs(5_000);

@@ -69,7 +69,7 @@ class WorkerFailureTest {
         cluster.runForMs(10);
         assertThat(cluster.countRunningTasks()).isZero();
         assertThat(cluster.getJob("job").runningTasks()).isZero();
-        assertThat(cluster.workers.get("worker-3").holdsState()).isTrue();
+        assertThat(cluster.workers.get("worker-3").hasState()).isTrue();
 
         cluster.getHost("worker-1").restartProcess();
         long attempt = cluster.waitUntilRunning("job", job -> job.parallelism() == 2, 3)
@@ -138,7 +138,7 @@ class WorkerFailureTest {
 
         paused.forEach(id -> cluster.getHost(id).resumeProcess());
         cluster.runForMs(1_000);
-        assertThat(paused).noneMatch(id -> cluster.workers.get(id).holdsState());
+        assertThat(paused).noneMatch(id -> cluster.workers.get(id).hasState());
         assertThat(cluster.getJob("job").attempt()).isEqualTo(2);
     }
 
@@ -167,7 +167,7 @@ class WorkerFailureTest {
         for (String id : cluster.workers.keySet()) {
             cluster.getHost(id).resumeProcess();
             cluster.runForMs(30);
-            assertThat(cluster.workers.get(id).holdsState()).isTrue();
+            assertThat(cluster.workers.get(id).hasState()).isTrue();
         }
         cluster.waitUntilRunning("job", job -> job.attempt() == 2 && job.parallelism() == 8, 2);
         assertThat(cluster.checker.getLastDeployment("job").stages())

@@ -19,7 +19,7 @@ public final class ConnectionBudget {
         this.limitBytes = limitBytes;
     }
 
-    /** {@code closeAction} runs inside {@link Account#setHeldBytes} of any account, and on that account's thread. */
+    /** {@code closeAction} runs inside {@link Account#setBufferedBytes} of any account, and on that account's thread. */
     public Account openAccount(Runnable closeAction) {
         return new Account(closeAction);
     }
@@ -41,16 +41,16 @@ public final class ConnectionBudget {
     /** The bytes of one connection. Thread ownership: that connection's thread. */
     public final class Account {
         private final Runnable closeAction;
-        private long heldBytes;
+        private long bufferedBytes;
 
         private Account(Runnable closeAction) {
             this.closeAction = closeAction;
         }
 
         /** A connection that has closed must end with 0. */
-        public void setHeldBytes(long byteCount) {
-            if (byteCount != heldBytes) {
-                heldBytes = byteCount;
+        public void setBufferedBytes(long byteCount) {
+            if (byteCount != bufferedBytes) {
+                bufferedBytes = byteCount;
                 updateAccount(this, byteCount).forEach(account -> account.closeAction.run());
             }
         }

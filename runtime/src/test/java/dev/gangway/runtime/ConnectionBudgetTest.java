@@ -13,18 +13,18 @@ class ConnectionBudgetTest {
     @Test
     void closesTheLargestHolderAndNotTheOneThatExceedsTheLimit() {
         ConnectionBudget.Account large = openAccount("large");
-        large.setHeldBytes(90);
-        openAccount("small").setHeldBytes(20);
+        large.setBufferedBytes(90);
+        openAccount("small").setBufferedBytes(20);
         assertThat(closedNames).containsExactly("large");
 
-        large.setHeldBytes(0);
-        openAccount("later").setHeldBytes(80);
+        large.setBufferedBytes(0);
+        openAccount("later").setBufferedBytes(80);
         assertThat(closedNames).containsExactly("large");
     }
 
     @Test
     void closesTheOldestOfEqualHolders() {
-        List.of("first", "second", "third").forEach(name -> openAccount(name).setHeldBytes(50));
+        List.of("first", "second", "third").forEach(name -> openAccount(name).setBufferedBytes(50));
         assertThat(closedNames).containsExactly("first");
     }
 

@@ -4,7 +4,7 @@ import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
-/** The receiving side of one hop of one round: the barriers of its senders, and the credit owed to each. */
+/** The receiving side of one hop of one round: the barriers of its senders, and the credit to return to each. */
 final class InboundHop {
     private final ShuffleLinks links;
     private final int round;

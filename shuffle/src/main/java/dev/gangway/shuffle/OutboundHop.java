@@ -92,7 +92,7 @@ final class OutboundHop {
         return Arrays.stream(channels).mapToInt(channel -> channel.peer);
     }
 
-    /** The peers that owe credit to a waiting frame. */
+    /** The peers whose credit a frame waits for. */
     IntStream streamBlockedPeers() {
         return Arrays.stream(channels)
                 .filter(channel -> !channel.queuedFrames.isEmpty())

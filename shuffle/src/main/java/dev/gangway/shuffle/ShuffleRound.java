@@ -82,7 +82,7 @@ final class ShuffleRound {
         return inbound[SCATTER_HOP].getBarriers().getWatermark() > watermark;
     }
 
-    /** The other members that owe credit, or a barrier above {@code watermark} in the earliest incomplete hop. */
+    /** The other members whose credit is missing, or whose barrier above {@code watermark} in the earliest incomplete hop. */
     int[] listAwaitedMembers(long watermark) {
         IntStream missingSenders = Arrays.stream(inbound)
                 .map(hop -> hop.getBarriers().listMissingSenders(watermark))

@@ -222,7 +222,7 @@ final class LogWorkload {
                         .allMatch(shard ->
                                 shard.available() && shard.healthyReplicas().size() == 3 && shard.detail() == null)
                 && cluster.refreshTopology().shards().stream()
-                        .allMatch(shard -> shard.listHolders().size() == 3));
+                        .allMatch(shard -> shard.listReplicaNodes().size() == 3));
     }
 
     /** Polls {@code condition}, which may call the cluster. */

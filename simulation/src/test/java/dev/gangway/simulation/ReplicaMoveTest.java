@@ -208,7 +208,7 @@ class ReplicaMoveTest {
         log.waitUntil(() -> log.getNodeStatus(drainedId).safeToStop());
         log.getHost(drainedId).killProcess();
         log.runForMs(3 * LogWorkload.REBUILD_DELAY_MS);
-        assertThat(log.getShard().listHolders()).contains(drainedId).doesNotContain(SPARE_ID);
+        assertThat(log.getShard().listReplicaNodes()).contains(drainedId).doesNotContain(SPARE_ID);
 
         log.getHost(drainedId).restartProcess();
         log.changeNode(drainedId, AdminService::undrainNode);

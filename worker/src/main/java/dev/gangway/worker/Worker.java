@@ -41,7 +41,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private final long incarnation;
     private final List<DataLoop> dataLoops = new ArrayList<>();
     private final List<ProgressProbe> probes = new ArrayList<>();
-    private final Map<Long, HeldAttempt> attemptsByJobId = new TreeMap<>();
+    private final Map<Long, AssignedAttempt> attemptsByJobId = new TreeMap<>();
     private EventLoop.@Nullable Timer heartbeatTimer;
     private @Nullable SampleWarmUp warmUp;
     private long heartbeatCount;
@@ -90,8 +90,9 @@ public final class Worker implements CoordinatorSession.Listener {
 
     @Override
     public void onConnect() {
-        List<Long> attempts =
-                attemptsByJobId.values().stream().map(HeldAttempt::getAttempt).toList();
+        List<Long> attempts = attemptsByJobId.values().stream()
+                .map(AssignedAttempt::getAttempt)
+                .toList();
         session.sendMessage(new NodeMessage.RegisterWorker(
                 config.nodeId(),
                 incarnation,
@@ -103,14 +104,16 @@ public final class Worker implements CoordinatorSession.Listener {
                 clusterId,
                 topologyVersion,
                 attempts));
-        attemptsByJobId.values().forEach(held -> held.getUnsettledReports().forEach(session::sendMessage));
+        attemptsByJobId
+                .values()
+                .forEach(assigned -> assigned.getUnsettledReports().forEach(session::sendMessage));
     }
 
     @Override
     public void onMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.PrepareEpoch request) {
             findAttempt(request.attempt())
-                    .ifPresent(held -> runOnMembers(held, member -> member.prepareEpoch(request)));
+                    .ifPresent(assigned -> runOnMembers(assigned, member -> member.prepareEpoch(request)));
         } else if (message instanceof CoordinatorMessage.AdvancePreload advance) {
             dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.advancePreload(advance)));
         } else if (message instanceof CoordinatorMessage.Topology topology) {
@@ -120,22 +123,23 @@ public final class Worker implements CoordinatorSession.Listener {
         } else if (message instanceof CoordinatorMessage.Prepare prepare) {
             prepareAttempt(prepare.deployment());
         } else if (message instanceof CoordinatorMessage.Start start) {
-            findAttempt(start.attempt()).ifPresent(held -> runOnMembers(held, GroupMember::start));
+            findAttempt(start.attempt()).ifPresent(assigned -> runOnMembers(assigned, GroupMember::start));
         } else if (message instanceof CoordinatorMessage.Schemas schemas) {
             findAttempt(schemas.attempt())
-                    .ifPresent(held -> runOnMembers(held, member -> member.addWriterSchemas(schemas.entries())));
+                    .ifPresent(
+                            assigned -> runOnMembers(assigned, member -> member.addWriterSchemas(schemas.entries())));
         } else if (message instanceof CoordinatorMessage.Abort abort) {
-            findAttempt(abort.attempt()).ifPresent(held -> abortAttempt(held, abort.keepState()));
+            findAttempt(abort.attempt()).ifPresent(assigned -> abortAttempt(assigned, abort.keepState()));
         } else if (message instanceof CoordinatorMessage.Preload preload) {
             startPreload(preload);
         }
     }
 
     private void prepareAttempt(Deployment deployment) {
-        HeldAttempt held = attemptsByJobId.get(deployment.jobId());
-        if (held != null && held.getAttempt() >= deployment.attempt()) {
-            if (held.getAttempt() == deployment.attempt()) {
-                held.getUnsettledReports().stream()
+        AssignedAttempt assigned = attemptsByJobId.get(deployment.jobId());
+        if (assigned != null && assigned.getAttempt() >= deployment.attempt()) {
+            if (assigned.getAttempt() == deployment.attempt()) {
+                assigned.getUnsettledReports().stream()
                         .filter(NodeMessage.Prepared.class::isInstance)
                         .forEach(session::sendMessage);
             }
@@ -151,7 +155,7 @@ public final class Worker implements CoordinatorSession.Listener {
         } else if (warmUp != null) {
             warmUp.adoptJob(deployment.spec());
         }
-        holdAttempt(deployment);
+        assignAttempt(deployment);
         runOnDataLoops(
                 (dataLoop, completion) -> {
                     dataLoop.prepareAttempt(deployment);
@@ -160,9 +164,9 @@ public final class Worker implements CoordinatorSession.Listener {
                 () -> sendReport(new NodeMessage.Prepared(deployment.attempt())));
     }
 
-    private void abortAttempt(HeldAttempt held, boolean keepState) {
-        long jobId = held.getJobId();
-        held.getUnsettledReports().clear();
+    private void abortAttempt(AssignedAttempt assigned, boolean keepState) {
+        long jobId = assigned.getJobId();
+        assigned.getUnsettledReports().clear();
         if (!keepState) {
             attemptsByJobId.remove(jobId);
         }
@@ -174,7 +178,7 @@ public final class Worker implements CoordinatorSession.Listener {
     private void startPreload(CoordinatorMessage.Preload preload) {
         long jobId = preload.deployment().jobId();
         if (!attemptsByJobId.containsKey(jobId)) {
-            holdAttempt(preload.deployment());
+            assignAttempt(preload.deployment());
         }
         Runnable reply = () -> session.sendMessage(new NodeMessage.Preloaded(jobId, preload.preloadId()));
         SampleWarmUp awaitedWarmUp = preload.keyGroups().isEmpty() ? null : warmUp;
@@ -188,9 +192,9 @@ public final class Worker implements CoordinatorSession.Listener {
                         : () -> awaitedWarmUp.getCompletion().thenRun(() -> loop.executeTask(reply)));
     }
 
-    private void holdAttempt(Deployment deployment) {
+    private void assignAttempt(Deployment deployment) {
         boolean wasIdle = attemptsByJobId.isEmpty();
-        attemptsByJobId.put(deployment.jobId(), new HeldAttempt(deployment.jobId(), deployment.attempt()));
+        attemptsByJobId.put(deployment.jobId(), new AssignedAttempt(deployment.jobId(), deployment.attempt()));
         if (wasIdle) {
             sendHeartbeat();
         }
@@ -200,8 +204,8 @@ public final class Worker implements CoordinatorSession.Listener {
         if (report instanceof NodeMessage.AttemptFailed failure) {
             LOG.warn("attempt={} failed: {}", failure.attempt(), failure.reason());
         }
-        findAttempt(report.attempt()).ifPresent(held -> {
-            held.addReport(report);
+        findAttempt(report.attempt()).ifPresent(assigned -> {
+            assigned.addReport(report);
             session.sendMessage(report);
         });
     }
@@ -238,17 +242,17 @@ public final class Worker implements CoordinatorSession.Listener {
         }
     }
 
-    private Optional<HeldAttempt> findAttempt(long attempt) {
-        for (HeldAttempt held : attemptsByJobId.values()) {
-            if (held.getAttempt() == attempt) {
-                return Optional.of(held);
+    private Optional<AssignedAttempt> findAttempt(long attempt) {
+        for (AssignedAttempt assigned : attemptsByJobId.values()) {
+            if (assigned.getAttempt() == attempt) {
+                return Optional.of(assigned);
             }
         }
         return Optional.empty();
     }
 
-    private void runOnMembers(HeldAttempt held, Consumer<GroupMember> action) {
-        long jobId = held.getJobId();
+    private void runOnMembers(AssignedAttempt assigned, Consumer<GroupMember> action) {
+        long jobId = assigned.getJobId();
         dataLoops.forEach(dataLoop -> dataLoop.executeTask(self -> self.runOnMember(jobId, action)));
     }
 

@@ -197,14 +197,14 @@ final class JobOperations {
         // Planned moves rescale two running copies, one at a time.
         boolean movesLater = !changesRows
                 && metadata.listCopies(job).stream()
-                                .filter(copy -> copy.state().holdsSlots())
+                                .filter(copy -> copy.state().occupiesSlots())
                                 .count()
                         > 1;
         if (job.needsSlots() && metadata.getJob(job.id()).fence().pendingSwitch() == null && !movesLater) {
             scheduler.deployJob(
                     transaction,
                     job.id(),
-                    new Scheduler.Trigger(null, "updated", job.state().holdsSlots()));
+                    new Scheduler.Trigger(null, "updated", job.state().occupiesSlots()));
             if (spec.replicas() > job.spec().replicas()) {
                 requireFullGroups(metadata, job.id());
             }
@@ -220,7 +220,7 @@ final class JobOperations {
                         transaction, job, job.state(), job.attempt().reason());
             }
         } else if (second != null && job.spec().replicas() == 1) {
-            if (job.state().holdsSlots()) {
+            if (job.state().occupiesSlots()) {
                 // The new attempt takes over the second copy's commit if that is newer.
                 transaction.addChange(
                         new Change.BeginAttempt(job.id(), JobState.RECOVERING, "updated", job.findActiveGroup(), null));

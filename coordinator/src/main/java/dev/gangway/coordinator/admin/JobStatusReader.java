@@ -53,7 +53,7 @@ final class JobStatusReader {
                 copies.stream().map(this::describeCopy).toList();
         JobStatus.Copy leading = Collections.max(
                 copyStatuses,
-                Comparator.comparing((JobStatus.Copy copy) -> copy.state().holdsSlots())
+                Comparator.comparing((JobStatus.Copy copy) -> copy.state().occupiesSlots())
                         .thenComparing(copy -> copy.state() == JobState.RUNNING)
                         .thenComparing(JobStatus.Copy::current));
         Job job = copies.get(leading.index());

@@ -235,7 +235,7 @@ public final class LeaderAdminService implements AdminService {
     /** Producers may use an appended field only after the jobs have switched to it. */
     private boolean hasSwitchingReader(String topic) {
         return JobOperations.listReaders(store.getCommitted(), topic).stream()
-                .anyMatch(job -> job.state().holdsSlots() && job.fence().pendingSwitch() != null);
+                .anyMatch(job -> job.state().occupiesSlots() && job.fence().pendingSwitch() != null);
     }
 
     @Override
@@ -434,7 +434,7 @@ public final class LeaderAdminService implements AdminService {
                 || (!job.definition().listFillingStages().isEmpty() && (fill == null || !Fills.hasStarted(fill)));
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
-                        && !(undecided && status.state().holdsSlots()));
+                        && !(undecided && status.state().occupiesSlots()));
     }
 
     private Optional<JobStatus> findStoppedJob(String name) {

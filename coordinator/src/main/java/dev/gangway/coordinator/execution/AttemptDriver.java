@@ -192,9 +192,9 @@ public final class AttemptDriver {
             return;
         }
         for (WorkerSession session : sessions) {
-            Map<Long, WorkerSession.HeldAttempt> held = session.getHeldAttempts();
+            Map<Long, WorkerSession.AssignedAttempt> held = session.getAssignedAttempts();
             held.values().removeIf(attempt -> attempt.jobId() == deployment.jobId());
-            held.put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
+            held.put(getAttempt(), new WorkerSession.AssignedAttempt(deployment.jobId(), false));
         }
         if (isStarted()) {
             Session.broadcastMessage(sessions, new CoordinatorMessage.Start(getAttempt()));

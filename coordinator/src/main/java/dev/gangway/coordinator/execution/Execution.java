@@ -116,7 +116,7 @@ public final class Execution {
         }
         if (!driver.hasWorker(session)) {
             failAttempt(new AttemptFailure(workerId, "worker " + workerId + " restarted", false));
-        } else if (driver.isStarted() && !session.getHeldAttempts().containsKey(driver.getAttempt())) {
+        } else if (driver.isStarted() && !session.getAssignedAttempts().containsKey(driver.getAttempt())) {
             failAttempt(new AttemptFailure(workerId, "worker " + workerId + " no longer has its tasks", false));
         } else {
             driver.instructWorkers(List.of(session));

@@ -72,7 +72,7 @@ public final class JobExecutor {
             if (previous != null) {
                 previous.stop();
             }
-            if (job.state().holdsSlots()) {
+            if (job.state().occupiesSlots()) {
                 startExecution(job, previous);
             }
         }

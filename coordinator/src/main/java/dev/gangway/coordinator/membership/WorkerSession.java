@@ -15,13 +15,13 @@ public final class WorkerSession extends Session {
      *
      * @param stopped whether it was aborted and only its state is kept
      */
-    public record HeldAttempt(long jobId, boolean stopped) {}
+    public record AssignedAttempt(long jobId, boolean stopped) {}
 
     /** The unread records of a member above which it has a backlog. */
     private static final long MAX_STEADY_LAG = 10_000;
 
     private final NodeMessage.RegisterWorker registration;
-    private final Map<Long, HeldAttempt> heldAttempts = new TreeMap<>();
+    private final Map<Long, AssignedAttempt> assignedAttempts = new TreeMap<>();
     /** Of the slowest barrier since the last sample; -1 if none has finished. */
     private long operatorDelayMs = -1;
 
@@ -30,7 +30,9 @@ public final class WorkerSession extends Session {
     WorkerSession(NodeConnection connection, NodeMessage.RegisterWorker registration, long nowMs) {
         super(connection, registration.nodeId(), registration.incarnation(), registration.host(), nowMs);
         this.registration = registration;
-        registration.attempts().forEach(attempt -> heldAttempts.put(attempt, new HeldAttempt(UNKNOWN_JOB, false)));
+        registration
+                .attempts()
+                .forEach(attempt -> assignedAttempts.put(attempt, new AssignedAttempt(UNKNOWN_JOB, false)));
     }
 
     public NodeMessage.RegisterWorker getRegistration() {
@@ -38,8 +40,8 @@ public final class WorkerSession extends Session {
     }
 
     /** By attempt number. The caller records here what it tells the worker. */
-    public Map<Long, HeldAttempt> getHeldAttempts() {
-        return heldAttempts;
+    public Map<Long, AssignedAttempt> getAssignedAttempts() {
+        return assignedAttempts;
     }
 
     void recordHeartbeat(NodeMessage.WorkerHeartbeat heartbeat, long nowMs) {
@@ -70,12 +72,12 @@ public final class WorkerSession extends Session {
 
     @Override
     boolean isIdle() {
-        return heldAttempts.isEmpty();
+        return assignedAttempts.isEmpty();
     }
 
     @Override
     boolean isBusy() {
-        for (HeldAttempt attempt : heldAttempts.values()) {
+        for (AssignedAttempt attempt : assignedAttempts.values()) {
             if (!attempt.stopped()) {
                 return true;
             }

@@ -144,12 +144,12 @@ public record Job(
 
     /** Whether the job runs or waits to run. */
     public boolean needsSlots() {
-        return state().holdsSlots() || state() == JobState.WAITING_FOR_SLOTS;
+        return state().occupiesSlots() || state() == JobState.WAITING_FOR_SLOTS;
     }
 
     /** The tasks that hold slots now. */
     public @Nullable TaskGroup findActiveGroup() {
-        return state().holdsSlots() ? attempt.group() : null;
+        return state().occupiesSlots() ? attempt.group() : null;
     }
 
     /** Every row up to this watermark is committed. */
@@ -181,7 +181,7 @@ public record Job(
     Job followCopy(Job other) {
         Job job = new Job(id, firstCopyId, submittedAtMs, other.definition, attempt, progress, history, other.fence)
                 .removeUnusedPositions();
-        return (state().holdsSlots() && !awaitsFirstCopy() ? job : job.adoptCommit(other))
+        return (state().occupiesSlots() && !awaitsFirstCopy() ? job : job.adoptCommit(other))
                 .publishWatermark(other.progress.visibleWatermark());
     }
 
@@ -285,7 +285,7 @@ public record Job(
     /** Ignores a commit of another attempt, so the order of the log settles a race between a commit and a restart. */
     Job commitEpoch(Change.CommitEpoch change) {
         if (change.attempt() != attempt.number()
-                || !state().holdsSlots()
+                || !state().occupiesSlots()
                 || change.epoch() <= committed().epoch()) {
             return this;
         }

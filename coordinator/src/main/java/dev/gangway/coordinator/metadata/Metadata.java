@@ -209,7 +209,7 @@ public final class Metadata {
     /** The first copy of {@code job} that holds slots, if any does. */
     public @Nullable Job findActiveCopy(Job job) {
         return listCopies(job).stream()
-                .filter(copy -> copy.state().holdsSlots())
+                .filter(copy -> copy.state().occupiesSlots())
                 .findFirst()
                 .orElse(null);
     }

@@ -75,8 +75,8 @@ public final class GroupPlanner {
             }
         }
         // A job that waited has no claim to its former slots, so the jobs that hold slots come first.
-        drafts.stream().filter(draft -> draft.job().state().holdsSlots()).forEach(this::retainTasks);
-        drafts.stream().filter(draft -> !draft.job().state().holdsSlots()).forEach(this::retainTasks);
+        drafts.stream().filter(draft -> draft.job().state().occupiesSlots()).forEach(this::retainTasks);
+        drafts.stream().filter(draft -> !draft.job().state().occupiesSlots()).forEach(this::retainTasks);
         Map<Long, Draft> draftsById = new HashMap<>();
         drafts.forEach(draft -> draftsById.put(draft.job().id(), draft));
         // The other jobs can use any slots that the copies leave.

@@ -45,7 +45,7 @@ public final class JobSwitches {
     static void fenceJob(Transaction transaction, Job job, Fence.@Nullable Switch pendingSwitch, String reason) {
         transaction.addChange(new Change.FenceJob(job.id(), pendingSwitch));
         for (Job copy : transaction.getMetadata().listCopies(job)) {
-            if (copy.state().holdsSlots()) {
+            if (copy.state().occupiesSlots()) {
                 transaction.addChange(
                         new Change.BeginAttempt(copy.id(), JobState.RECOVERING, reason, copy.findActiveGroup(), null));
             }

@@ -130,7 +130,7 @@ public final class MovePlanner {
                 membership.getWorkers(), store.getCommitted().getJob(jobId)));
         Metadata metadata = store.getProposed();
         List<Job> runningJobs = metadata.getCopies().stream()
-                .filter(job -> job.state().holdsSlots())
+                .filter(job -> job.state().occupiesSlots())
                 .toList();
         if (membership.isIncomplete()
                 || runningJobs.isEmpty()
@@ -205,7 +205,7 @@ public final class MovePlanner {
         Map<Long, Integer> movable = new TreeMap<>(input.allocation());
         movable.keySet().removeIf(jobId -> {
             Job job = metadata.getJob(jobId);
-            return !job.state().holdsSlots()
+            return !job.state().occupiesSlots()
                     || isSettled(job, input)
                     || (job.spec().replicas() > 1 && job.findCopyIndex() != copyIndex);
         });
@@ -235,7 +235,7 @@ public final class MovePlanner {
         for (long jobId : displacedIds) {
             Job job = store.getProposed().getJob(jobId);
             Job other = store.getProposed().findOtherCopy(job);
-            if (other != null && other.state().holdsSlots() && mayInterruptCopy(jobId)) {
+            if (other != null && other.state().occupiesSlots() && mayInterruptCopy(jobId)) {
                 Scheduler.Trigger trigger = describeMove(requireNonNull(job.findActiveGroup()), 0, workers);
                 store.proposeChanges(List.of(Scheduler.buildAttempt(job, null, trigger, clock.getWallClockMs())));
                 return true;

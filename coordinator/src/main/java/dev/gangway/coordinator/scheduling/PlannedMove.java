@@ -78,7 +78,8 @@ final class PlannedMove {
         for (WorkerSession session : sessions) {
             List<PreloadedKeyGroup> keyGroups = keyGroupsByWorker.get(session.getNodeId());
             if (keyGroups != null) {
-                session.getHeldAttempts().put(getAttempt(), new WorkerSession.HeldAttempt(deployment.jobId(), false));
+                session.getAssignedAttempts()
+                        .put(getAttempt(), new WorkerSession.AssignedAttempt(deployment.jobId(), false));
                 session.sendMessage(new CoordinatorMessage.Preload(preloadId, deployment, keyGroups));
             }
         }

@@ -109,8 +109,9 @@ public final class Scheduler {
         }
         // A second copy that cannot start yet must not keep the first from its workers.
         metadata.getCopies().stream()
-                .filter(copy ->
-                        copy.awaitsFirstCopy() && copy.state().holdsSlots() && triggers.containsKey(copy.firstCopyId()))
+                .filter(copy -> copy.awaitsFirstCopy()
+                        && copy.state().occupiesSlots()
+                        && triggers.containsKey(copy.firstCopyId()))
                 .forEach(copy -> triggers.putIfAbsent(copy.id(), new Trigger(null, "the first copy restarts", false)));
         Map<Long, Optional<TaskGroup>> groups =
                 triggers.isEmpty() ? new TreeMap<>() : planSlots(metadata, triggers, GroupPlanner.Goal.FAST_RESTORE);
@@ -118,7 +119,7 @@ public final class Scheduler {
                 allocation.put(jobId, group.map(TaskGroup::parallelism).orElse(0)));
         groups.entrySet()
                 .removeIf(entry -> entry.getValue().isEmpty()
-                        && !metadata.getJob(entry.getKey()).state().holdsSlots());
+                        && !metadata.getJob(entry.getKey()).state().occupiesSlots());
         if (withdrawShrunkSubmission(allocation, triggers)) {
             scheduleJobs();
         } else if (!groups.isEmpty()) {
@@ -212,7 +213,7 @@ public final class Scheduler {
     private @Nullable AttemptFailure findFatalFailure(Job job) {
         AttemptFailure failure = null;
         for (Job copy : store.getProposed().listCopies(job)) {
-            if (copy.state().holdsSlots() && !copy.awaitsFirstCopy()) {
+            if (copy.state().occupiesSlots() && !copy.awaitsFirstCopy()) {
                 Execution execution = executor.findExecution(copy);
                 failure = execution == null ? null : execution.getFailure();
                 if (failure == null || !failure.fatal()) {

@@ -3,7 +3,7 @@ package dev.gangway.coordinator.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.gangway.coordinator.membership.WorkerSession;
-import dev.gangway.coordinator.membership.WorkerSession.HeldAttempt;
+import dev.gangway.coordinator.membership.WorkerSession.AssignedAttempt;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.protocol.admin.JobState;
@@ -22,28 +22,28 @@ final class StaleAttempts {
      * keeps an older attempt too: its successor failed before it was deployed, and the next one needs the state.
      */
     static void abortStaleAttempts(WorkerSession session, Metadata metadata, Predicate<Job> needsWorker) {
-        Map<Long, HeldAttempt> heldAttempts = session.getHeldAttempts();
-        for (long attempt : List.copyOf(heldAttempts.keySet())) {
+        Map<Long, AssignedAttempt> assignedAttempts = session.getAssignedAttempts();
+        for (long attempt : List.copyOf(assignedAttempts.keySet())) {
             // A later attempt means that this leader has been deposed without knowing it.
             if (attempt > metadata.getLastAttempt()) {
                 continue;
             }
-            HeldAttempt held = requireNonNull(heldAttempts.get(attempt));
+            AssignedAttempt held = requireNonNull(assignedAttempts.get(attempt));
             Job job = findJob(metadata, attempt, held);
             // The state of a waiting copy gets outdated while the other copy runs.
             if (job != null && job.state() == JobState.WAITING_FOR_SLOTS && metadata.findActiveCopy(job) == null) {
                 if (!held.stopped()) {
-                    heldAttempts.put(attempt, new HeldAttempt(job.id(), true));
+                    assignedAttempts.put(attempt, new AssignedAttempt(job.id(), true));
                     session.sendMessage(new CoordinatorMessage.Abort(attempt, true));
                 }
             } else if (job == null || !needsWorker.test(job)) {
-                heldAttempts.remove(attempt);
+                assignedAttempts.remove(attempt);
                 session.sendMessage(new CoordinatorMessage.Abort(attempt, false));
             }
         }
     }
 
-    private static @Nullable Job findJob(Metadata metadata, long attempt, HeldAttempt held) {
+    private static @Nullable Job findJob(Metadata metadata, long attempt, AssignedAttempt held) {
         if (held.jobId() != WorkerSession.UNKNOWN_JOB) {
             return metadata.findJob(held.jobId());
         }

@@ -158,7 +158,7 @@ public final class SwitchSupervisor {
         };
     }
 
-    /** Whether a removed stage still owes rows, or a fill is about to catch up. */
+    /** Whether a removed stage still has rows to emit, or a fill is about to catch up. */
     private boolean hasUnfinishedStage(Job job) {
         Job fill = store.getProposed().findFill(job);
         long watermark = job.committed().watermark();

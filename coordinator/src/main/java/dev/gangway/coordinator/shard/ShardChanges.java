@@ -27,12 +27,12 @@ public final class ShardChanges {
         List<String> learners = Stream.concat(
                         shard.learners().stream(), targetReplicas.stream().filter(nodeId -> !shard.hasCopy(nodeId)))
                 .toList();
-        return changeHolders(shard, shard.replicas(), learners, targetReplicas, shard.foundingIncarnations());
+        return changeReplicaNodes(shard, shard.replicas(), learners, targetReplicas, shard.foundingIncarnations());
     }
 
     /** The learner becomes the last voter. */
     static ShardInfo promoteLearner(ShardInfo shard, String nodeId) {
-        return changeHolders(
+        return changeReplicaNodes(
                 shard,
                 appendNode(shard.replicas(), nodeId),
                 removeNode(shard.learners(), nodeId),
@@ -41,7 +41,7 @@ public final class ShardChanges {
     }
 
     static ShardInfo demoteVoter(ShardInfo shard, String nodeId) {
-        return changeHolders(
+        return changeReplicaNodes(
                 shard,
                 removeNode(shard.replicas(), nodeId),
                 appendNode(shard.learners(), nodeId),
@@ -51,7 +51,7 @@ public final class ShardChanges {
 
     /** The learners delete their copies, so no incarnation may count as founding if it later gets a new one. */
     static ShardInfo retireLearners(ShardInfo shard) {
-        return changeHolders(shard, shard.replicas(), List.of(), shard.targetReplicas(), List.of());
+        return changeReplicaNodes(shard, shard.replicas(), List.of(), shard.targetReplicas(), List.of());
     }
 
     private static ShardInfo beginEpoch(
@@ -71,7 +71,7 @@ public final class ShardChanges {
                 shard.replicaSetVersion());
     }
 
-    private static ShardInfo changeHolders(
+    private static ShardInfo changeReplicaNodes(
             ShardInfo shard,
             List<String> voters,
             List<String> learners,

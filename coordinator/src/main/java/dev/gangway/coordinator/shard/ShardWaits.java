@@ -23,7 +23,7 @@ public final class ShardWaits {
     /** Null if every copy is caught up and none moves. */
     public @Nullable String describeShard(ShardInfo shard) {
         List<String> details = new ArrayList<>();
-        for (String nodeId : shard.listHolders()) {
+        for (String nodeId : shard.listReplicaNodes()) {
             String detail = describeCopy(shard, nodeId);
             if (detail != null) {
                 details.add(detail);

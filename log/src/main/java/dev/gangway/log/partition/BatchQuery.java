@@ -6,17 +6,17 @@ package dev.gangway.log.partition;
  *
  * @param maxBytes exceeded only by the first batch
  */
-public record BatchQuery(int slot, long offset, long afterTimestampMs, long maxTimestampMs, int maxBytes) {
-    public static BatchQuery fromOffset(int slot, long offset, int maxBytes) {
-        return new BatchQuery(slot, offset, Long.MIN_VALUE, Long.MAX_VALUE, maxBytes);
+public record BatchQuery(int ordinal, long offset, long afterTimestampMs, long maxTimestampMs, int maxBytes) {
+    public static BatchQuery fromOffset(int ordinal, long offset, int maxBytes) {
+        return new BatchQuery(ordinal, offset, Long.MIN_VALUE, Long.MAX_VALUE, maxBytes);
     }
 
-    public static BatchQuery afterTimestamp(int slot, long afterTimestampMs, int maxBytes) {
-        return new BatchQuery(slot, 0, afterTimestampMs, Long.MAX_VALUE, maxBytes);
+    public static BatchQuery afterTimestamp(int ordinal, long afterTimestampMs, int maxBytes) {
+        return new BatchQuery(ordinal, 0, afterTimestampMs, Long.MAX_VALUE, maxBytes);
     }
 
     boolean isReached(PartitionBounds bounds) {
-        return isReached(bounds.getEndOffset(slot), bounds.getMaxTimestampMs(slot));
+        return isReached(bounds.getEndOffset(ordinal), bounds.getMaxTimestampMs(ordinal));
     }
 
     boolean isReached(long endOffset, long timestampMs) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields four for each batch: position, size in the high half with record count in the low half, end offset and
  *     timestamp
  */
-record BatchRun(int slot, long[] fields, int batchCount) {
+record BatchRun(int ordinal, long[] fields, int batchCount) {
     private static final int FIELD_COUNT = 4;
 
     /** Stores {@code batch} at {@code index}, and returns {@code fields} or a larger copy. */
@@ -30,7 +30,7 @@ record BatchRun(int slot, long[] fields, int batchCount) {
     }
 
     BatchRun copyRun() {
-        return new BatchRun(slot, Arrays.copyOf(fields, batchCount * FIELD_COUNT), batchCount);
+        return new BatchRun(ordinal, Arrays.copyOf(fields, batchCount * FIELD_COUNT), batchCount);
     }
 
     static int getStoredBytes(int batchCount) {
@@ -38,11 +38,11 @@ record BatchRun(int slot, long[] fields, int batchCount) {
     }
 
     /** Returns null if the checksum is wrong. */
-    static @Nullable BatchRun readFrom(ByteBuf input, int slot, int batchCount) {
+    static @Nullable BatchRun readFrom(ByteBuf input, int ordinal, int batchCount) {
         long[] fields = new long[batchCount * FIELD_COUNT];
         int crc = Envelope.computeCrc(input, input.readerIndex(), fields.length * Long.BYTES);
         input.readSlice(fields.length * Long.BYTES).nioBuffer().asLongBuffer().get(fields);
-        return crc == input.readInt() ? new BatchRun(slot, fields, batchCount) : null;
+        return crc == input.readInt() ? new BatchRun(ordinal, fields, batchCount) : null;
     }
 
     int countFields() {
@@ -86,6 +86,6 @@ record BatchRun(int slot, long[] fields, int batchCount) {
         int size = (int) (fields[start + 1] >>> Integer.SIZE);
         long endOffset = fields[start + 2];
         long baseOffset = endOffset - (fields[start + 1] & 0xFFFF_FFFFL);
-        return new StoredBatch(slot, fields[start], size, baseOffset, endOffset, fields[start + 3]);
+        return new StoredBatch(ordinal, fields[start], size, baseOffset, endOffset, fields[start + 3]);
     }
 }

@@ -25,7 +25,7 @@ final class IndexEncoder {
     private final Consumer<ByteBuf> callback;
     private final List<ByteBuf> parts = new ArrayList<>();
     private final CRC32C runCrc = new CRC32C();
-    private int slot;
+    private int ordinal;
     private int fieldIndex;
 
     private IndexEncoder(Environment environment, SegmentIndex segment, Consumer<ByteBuf> callback) {
@@ -45,8 +45,8 @@ final class IndexEncoder {
         ByteBufAllocator allocator = environment.network().getAllocator();
         ByteBuf output = allocator.buffer(STEP_BYTES);
         parts.add(output);
-        for (; slot < segment.getEndBounds().getSlotCount(); slot++) {
-            if (!encodeRun(segment.getRun(slot), output)) {
+        for (; ordinal < segment.getEndBounds().getOrdinalCount(); ordinal++) {
+            if (!encodeRun(segment.getRun(ordinal), output)) {
                 environment.loop().scheduleTask(STEP_DELAY_NS, this::encodeRuns);
                 return;
             }

@@ -28,8 +28,8 @@ public final class JobProgress {
         return dataLost;
     }
 
-    public OutputPosition getPosition(int slot) {
-        return slot < positions.size() ? positions.get(slot) : OutputPosition.MIN;
+    public OutputPosition getPosition(int ordinal) {
+        return ordinal < positions.size() ? positions.get(ordinal) : OutputPosition.MIN;
     }
 
     /** The first barrier that no partition has passed. */
@@ -48,11 +48,11 @@ public final class JobProgress {
             batches.add(partitions.decideBatch(partitions.addBatch(body, entryPosition)));
         }
         while (ranges.isReadable()) {
-            int slot = partitions.findSlot(ranges.readInt(), ranges.readInt());
-            while (positions.size() <= slot) {
+            int ordinal = partitions.findOrdinal(ranges.readInt(), ranges.readInt());
+            while (positions.size() <= ordinal) {
                 positions.add(OutputPosition.MIN);
             }
-            positions.set(slot, OutputPosition.readFrom(ranges));
+            positions.set(ordinal, OutputPosition.readFrom(ranges));
         }
         return batches;
     }
@@ -71,8 +71,8 @@ public final class JobProgress {
 
     /** A partition of an earlier format has every row below its last timestamp, unless that was raised to 0. */
     private void addMissingPositions(PartitionBounds bounds) {
-        for (int slot = positions.size(); slot < bounds.getSlotCount(); slot++) {
-            long timestampMs = bounds.getMaxTimestampMs(slot);
+        for (int ordinal = positions.size(); ordinal < bounds.getOrdinalCount(); ordinal++) {
+            long timestampMs = bounds.getMaxTimestampMs(ordinal);
             positions.add(timestampMs > 0 ? OutputPosition.atTime(timestampMs) : OutputPosition.MIN);
         }
     }

@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** The end offset and the largest timestamp of each partition, by slot, at one position of the log. */
+/** The end offset and the largest timestamp of each partition, by ordinal, at one position of the log. */
 public final class PartitionBounds {
     private long[] endOffsets;
     private long[] maxTimestamps;
@@ -33,53 +33,53 @@ public final class PartitionBounds {
     }
 
     void addBatch(StoredBatch batch) {
-        int slot = batch.slot();
-        if (batch.baseOffset() != getEndOffset(slot)) {
-            throw new IllegalStateException(
-                    "baseOffset=" + batch.baseOffset() + " must equal the partition's endOffset=" + getEndOffset(slot));
+        int ordinal = batch.ordinal();
+        if (batch.baseOffset() != getEndOffset(ordinal)) {
+            throw new IllegalStateException("baseOffset=" + batch.baseOffset()
+                    + " must equal the partition's endOffset=" + getEndOffset(ordinal));
         }
-        raiseTo(slot, batch.endOffset(), batch.timestampMs());
+        raiseTo(ordinal, batch.endOffset(), batch.timestampMs());
     }
 
-    /** Takes the slot's values from {@code other} if its end offset is larger, and returns whether it was. */
-    public boolean raiseTo(int slot, PartitionBounds other) {
-        return raiseTo(slot, other.getEndOffset(slot), other.getMaxTimestampMs(slot));
+    /** Takes the ordinal's values from {@code other} if its end offset is larger, and returns whether it was. */
+    public boolean raiseTo(int ordinal, PartitionBounds other) {
+        return raiseTo(ordinal, other.getEndOffset(ordinal), other.getMaxTimestampMs(ordinal));
     }
 
-    boolean raiseTo(int slot, long endOffset, long timestampMs) {
-        if (endOffset <= getEndOffset(slot)) {
+    boolean raiseTo(int ordinal, long endOffset, long timestampMs) {
+        if (endOffset <= getEndOffset(ordinal)) {
             return false;
         }
         int oldLength = endOffsets.length;
-        if (slot >= oldLength) {
-            endOffsets = Arrays.copyOf(endOffsets, slot + 1);
-            maxTimestamps = Arrays.copyOf(maxTimestamps, slot + 1);
-            Arrays.fill(maxTimestamps, oldLength, slot + 1, Long.MIN_VALUE);
+        if (ordinal >= oldLength) {
+            endOffsets = Arrays.copyOf(endOffsets, ordinal + 1);
+            maxTimestamps = Arrays.copyOf(maxTimestamps, ordinal + 1);
+            Arrays.fill(maxTimestamps, oldLength, ordinal + 1, Long.MIN_VALUE);
         }
-        endOffsets[slot] = endOffset;
-        maxTimestamps[slot] = timestampMs;
+        endOffsets[ordinal] = endOffset;
+        maxTimestamps[ordinal] = timestampMs;
         return true;
     }
 
-    /** Whether some slot ends above its entry of {@code offsets}. */
+    /** Whether some ordinal ends above its entry of {@code offsets}. */
     public boolean exceedsAny(long[] offsets) {
-        return IntStream.range(0, offsets.length).anyMatch(slot -> getEndOffset(slot) > offsets[slot]);
+        return IntStream.range(0, offsets.length).anyMatch(ordinal -> getEndOffset(ordinal) > offsets[ordinal]);
     }
 
     public boolean hasSameOffsets(PartitionBounds other) {
         return Arrays.equals(endOffsets, other.endOffsets);
     }
 
-    public int getSlotCount() {
+    public int getOrdinalCount() {
         return endOffsets.length;
     }
 
-    public long getEndOffset(int slot) {
-        return slot < endOffsets.length ? endOffsets[slot] : 0;
+    public long getEndOffset(int ordinal) {
+        return ordinal < endOffsets.length ? endOffsets[ordinal] : 0;
     }
 
     /** {@link Long#MIN_VALUE} if the partition has no batch. */
-    public long getMaxTimestampMs(int slot) {
-        return slot < maxTimestamps.length ? maxTimestamps[slot] : Long.MIN_VALUE;
+    public long getMaxTimestampMs(int ordinal) {
+        return ordinal < maxTimestamps.length ? maxTimestamps[ordinal] : Long.MIN_VALUE;
     }
 }

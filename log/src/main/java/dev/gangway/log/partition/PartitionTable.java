@@ -7,17 +7,17 @@ import io.netty.util.collection.LongObjectHashMap;
 import java.util.Arrays;
 
 /**
- * The partitions of a shard at the end of its log. Each gets a slot, a dense number, with its first batch. A batch is
+ * The partitions of a shard at the end of its log. Each gets an ordinal, a dense number, with its first batch. A batch is
  * decided once no fence can discard it.
  */
 public final class PartitionTable {
-    /** The slot of a partition without a batch. It is above all others, so every lookup treats it as empty. */
-    public static final int NO_SLOT = Integer.MAX_VALUE;
+    /** The ordinal of a partition without a batch. It is above all others, so every lookup treats it as empty. */
+    public static final int NO_ORDINAL = Integer.MAX_VALUE;
 
     /** The topic id and the partition before each batch of an entry. */
     public static final int BATCH_PREFIX_BYTES = 2 * Integer.BYTES;
 
-    private final LongObjectHashMap<Integer> slotByKey = new LongObjectHashMap<>();
+    private final LongObjectHashMap<Integer> ordinalByKey = new LongObjectHashMap<>();
     private long[] keys = new long[0];
     private long[] nextOffsets = new long[0];
     private PartitionBounds decidedBounds = new PartitionBounds();
@@ -27,8 +27,8 @@ public final class PartitionTable {
         table.keys = Buffers.readLongs(input);
         table.nextOffsets = Buffers.readLongs(input);
         table.decidedBounds = PartitionBounds.readFrom(input);
-        for (int slot = 0; slot < table.keys.length; slot++) {
-            table.slotByKey.put(table.keys[slot], Integer.valueOf(slot));
+        for (int ordinal = 0; ordinal < table.keys.length; ordinal++) {
+            table.ordinalByKey.put(table.keys[ordinal], Integer.valueOf(ordinal));
         }
         return table;
     }
@@ -44,51 +44,52 @@ public final class PartitionTable {
         return ((long) topicId << Integer.SIZE | partition) * 0x9E3779B97F4A7C15L;
     }
 
-    public int findSlot(int topicId, int partition) {
-        Integer slot = slotByKey.get(toKey(topicId, partition));
-        return slot == null ? NO_SLOT : slot;
+    public int findOrdinal(int topicId, int partition) {
+        Integer ordinal = ordinalByKey.get(toKey(topicId, partition));
+        return ordinal == null ? NO_ORDINAL : ordinal;
     }
 
-    public int getSlotCount() {
+    public int getOrdinalCount() {
         return keys.length;
     }
 
     /** The offset that the partition's next batch gets. */
-    public long getNextOffset(int slot) {
-        return slot < nextOffsets.length ? nextOffsets[slot] : 0;
+    public long getNextOffset(int ordinal) {
+        return ordinal < nextOffsets.length ? nextOffsets[ordinal] : 0;
     }
 
     /** Consumes topic id, partition and record batch from {@code body}, whose index 0 is at {@code entryPosition}. */
     StoredBatch addBatch(ByteBuf body, long entryPosition) {
         int topicId = body.readInt();
         int partition = body.readInt();
-        int slot = findSlot(topicId, partition);
-        if (slot == NO_SLOT) {
-            slot = keys.length;
-            keys = Arrays.copyOf(keys, slot + 1);
-            nextOffsets = Arrays.copyOf(nextOffsets, slot + 1);
-            keys[slot] = toKey(topicId, partition);
-            slotByKey.put(keys[slot], Integer.valueOf(slot));
+        int ordinal = findOrdinal(topicId, partition);
+        if (ordinal == NO_ORDINAL) {
+            ordinal = keys.length;
+            keys = Arrays.copyOf(keys, ordinal + 1);
+            nextOffsets = Arrays.copyOf(nextOffsets, ordinal + 1);
+            keys[ordinal] = toKey(topicId, partition);
+            ordinalByKey.put(keys[ordinal], Integer.valueOf(ordinal));
         }
         int index = body.readerIndex();
         int size = RecordBatches.getSize(body, index);
         body.skipBytes(size);
         long baseOffset = body.getLong(index + RecordBatches.BASE_OFFSET_OFFSET);
-        if (baseOffset != nextOffsets[slot]) {
-            throw new IllegalStateException("baseOffset=" + baseOffset + " must equal nextOffset=" + nextOffsets[slot]);
+        if (baseOffset != nextOffsets[ordinal]) {
+            throw new IllegalStateException(
+                    "baseOffset=" + baseOffset + " must equal nextOffset=" + nextOffsets[ordinal]);
         }
-        nextOffsets[slot] = baseOffset + body.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
+        nextOffsets[ordinal] = baseOffset + body.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) + 1;
         long timestampMs = body.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
-        return new StoredBatch(slot, entryPosition + index, size, baseOffset, nextOffsets[slot], timestampMs);
+        return new StoredBatch(ordinal, entryPosition + index, size, baseOffset, nextOffsets[ordinal], timestampMs);
     }
 
     /** Returns the batch with its partition's largest timestamp, which makes the index searchable by time. */
     StoredBatch decideBatch(StoredBatch batch) {
-        long maxTimestampMs = decidedBounds.getMaxTimestampMs(batch.slot());
+        long maxTimestampMs = decidedBounds.getMaxTimestampMs(batch.ordinal());
         StoredBatch decided = batch.timestampMs() >= maxTimestampMs
                 ? batch
                 : new StoredBatch(
-                        batch.slot(),
+                        batch.ordinal(),
                         batch.position(),
                         batch.size(),
                         batch.baseOffset(),

@@ -60,7 +60,7 @@ public final class ProducerTable {
 
     private static final class Producer {
         final long id;
-        final IntObjectHashMap<SequenceWindow> windowsBySlot = new IntObjectHashMap<>(2);
+        final IntObjectHashMap<SequenceWindow> windowsByOrdinal = new IntObjectHashMap<>(2);
         long lastAppendTimeMs = Long.MIN_VALUE;
         long lastActiveTimeMs;
 
@@ -76,14 +76,14 @@ public final class ProducerTable {
     }
 
     /** Classifies the batch at {@code index}. A new producer starts at sequence 0, and an evicted one continues at any. */
-    public SequenceCheck checkSequence(int slot, ByteBuf buffer, int index) {
+    public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index) {
         if (!hasSequence(buffer, index)) {
             return SequenceCheck.NEXT;
         }
         long producerId = buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET);
         Producer producer =
                 newestProducer != null && newestProducer.id == producerId ? newestProducer : producers.get(producerId);
-        SequenceWindow window = producer == null ? null : producer.windowsBySlot.get(slot);
+        SequenceWindow window = producer == null ? null : producer.windowsByOrdinal.get(ordinal);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
         if (window == null) {
             return baseSequence == 0 || evictedProducers.mayContain(producerId)
@@ -117,11 +117,11 @@ public final class ProducerTable {
             return;
         }
         Producer producer = markNewest(buffer.getLong(index + RecordBatches.PRODUCER_ID_OFFSET));
-        SequenceWindow window = producer.windowsBySlot.get(batch.slot());
+        SequenceWindow window = producer.windowsByOrdinal.get(batch.ordinal());
         boolean changed = window == null || batch.timestampMs() > producer.lastAppendTimeMs;
         if (window == null) {
             window = new SequenceWindow();
-            producer.windowsBySlot.put(batch.slot(), window);
+            producer.windowsByOrdinal.put(batch.ordinal(), window);
             windowCount++;
         }
         window.addBatch(
@@ -160,7 +160,7 @@ public final class ProducerTable {
                 return;
             }
             evictedProducers.addProducer(oldest.id);
-            windowCount -= oldest.windowsBySlot.size();
+            windowCount -= oldest.windowsByOrdinal.size();
             oldestFirst.remove();
         }
     }
@@ -173,9 +173,9 @@ public final class ProducerTable {
         table.windowCount = input.readInt();
         for (int windowIndex = 0; windowIndex < table.windowCount; windowIndex++) {
             Producer producer = table.markNewest(input.readLong());
-            int slot = input.readInt();
+            int ordinal = input.readInt();
             SequenceWindow window = SequenceWindow.readFrom(input);
-            producer.windowsBySlot.put(slot, window);
+            producer.windowsByOrdinal.put(ordinal, window);
             producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
         }
         return table;
@@ -186,7 +186,7 @@ public final class ProducerTable {
         output.ensureWritable(windowCount * (Long.BYTES + Integer.BYTES + SequenceWindow.MAX_STORED_BYTES));
         output.writeInt(windowCount);
         for (Producer producer : producers.values()) {
-            for (var window : producer.windowsBySlot.entries()) {
+            for (var window : producer.windowsByOrdinal.entries()) {
                 window.value().writeTo(output.writeLong(producer.id).writeInt(window.key()));
             }
         }

@@ -18,39 +18,42 @@ import org.jspecify.annotations.Nullable;
 public final class RetentionSearch {
     private final ShardStore store;
 
-    /** By the base of a segment: the bytes of each slot in the segments before it, from an arbitrary origin. */
+    /** By the base of a segment: the bytes of each ordinal in the segments before it, from an arbitrary origin. */
     private final NavigableMap<Long, long[]> earlierBytesByBase = new TreeMap<>();
 
     public RetentionSearch(ShardStore store) {
         this.store = store;
     }
 
-    /** The bytes of the batches of {@code slots} in the stored segments, expired ones included. */
-    public long countBytes(int[] slots) {
+    /** The bytes of the batches of {@code ordinals} in the stored segments, expired ones included. */
+    public long countBytes(int[] ordinals) {
         updateByteTotals();
-        return countBytesFrom(0, slots);
+        return countBytesFrom(0, ordinals);
     }
 
-    /** Yields the largest position from which the batches of {@code slots} amount to {@code limitBytes}; 0 if none. */
-    public void findSizePosition(int[] slots, long limitBytes, LongConsumer callback) {
+    /** Yields the largest position from which the batches of {@code ordinals} amount to {@code limitBytes}; 0 if none. */
+    public void findSizePosition(int[] ordinals, long limitBytes, LongConsumer callback) {
         updateByteTotals();
         List<SegmentIndex> segments = store.getIndex().getSegments();
         int nextIndex =
-                BinarySearch.findFirstIndex(0, segments.size(), index -> countBytesFrom(index, slots) < limitBytes);
+                BinarySearch.findFirstIndex(0, segments.size(), index -> countBytesFrom(index, ordinals) < limitBytes);
         if (nextIndex == 0) {
             callback.accept(0);
             return;
         }
         SegmentIndex segment = segments.get(nextIndex - 1);
-        long neededBytes = limitBytes - (nextIndex == segments.size() ? 0 : countBytesFrom(nextIndex, slots));
+        long neededBytes = limitBytes - (nextIndex == segments.size() ? 0 : countBytesFrom(nextIndex, ordinals));
         ResultCollector<BatchRun> collector = new ResultCollector<>(
-                slots.length,
+                ordinals.length,
                 run -> {},
                 runs -> callback.accept(
                         runs == null ? segment.getDataPosition() : findSizePosition(runs, neededBytes)));
-        for (int index = 0; index < slots.length; index++) {
+        for (int index = 0; index < ordinals.length; index++) {
             int resultIndex = index;
-            readRun(segment, slots[index], run -> collector.setResult(resultIndex, run == null ? null : run.copyRun()));
+            readRun(
+                    segment,
+                    ordinals[index],
+                    run -> collector.setResult(resultIndex, run == null ? null : run.copyRun()));
         }
     }
 
@@ -75,38 +78,38 @@ public final class RetentionSearch {
     }
 
     /**
-     * Raises {@code bounds} over the batches of {@code slot} that lie before {@code position} and end at or before {@code
+     * Raises {@code bounds} over the batches of {@code ordinal} that lie before {@code position} and end at or before {@code
      * pinnedOffset}.
      */
     public void addExpiredBatches(
-            PartitionBounds bounds, int slot, long position, long pinnedOffset, Runnable callback) {
+            PartitionBounds bounds, int ordinal, long position, long pinnedOffset, Runnable callback) {
         List<SegmentIndex> segments = store.getIndex().getSegments();
         int index = BinarySearch.findFirstIndex(
                 0,
                 segments.size(),
                 segmentIndex -> segments.get(segmentIndex).getEndPosition() > position
-                        || segments.get(segmentIndex).getEndBounds().getEndOffset(slot) > pinnedOffset);
+                        || segments.get(segmentIndex).getEndBounds().getEndOffset(ordinal) > pinnedOffset);
         if (index > 0) {
-            bounds.raiseTo(slot, segments.get(index - 1).getEndBounds());
+            bounds.raiseTo(ordinal, segments.get(index - 1).getEndBounds());
         }
         if (index == segments.size()
                 || position <= segments.get(index).getDataPosition()
-                || Math.min(pinnedOffset, segments.get(index).getEndBounds().getEndOffset(slot))
-                        <= bounds.getEndOffset(slot)) {
+                || Math.min(pinnedOffset, segments.get(index).getEndBounds().getEndOffset(ordinal))
+                        <= bounds.getEndOffset(ordinal)) {
             callback.run();
             return;
         }
-        readRun(segments.get(index), slot, run -> {
+        readRun(segments.get(index), ordinal, run -> {
             int expiredCount = run == null ? 0 : run.findFirstIndex(position, pinnedOffset);
             if (run != null && expiredCount > 0) {
                 StoredBatch batch = run.getBatch(expiredCount - 1);
-                bounds.raiseTo(slot, batch.endOffset(), batch.timestampMs());
+                bounds.raiseTo(ordinal, batch.endOffset(), batch.timestampMs());
             }
             callback.run();
         });
     }
 
-    /** The base of the first segment with a batch at or above {@code offsets}, which are by slot, or the log's end. */
+    /** The base of the first segment with a batch at or above {@code offsets}, which are by ordinal, or the log's end. */
     public long findFirstPosition(long[] offsets) {
         List<SegmentIndex> segments = store.getIndex().getSegments();
         int index = BinarySearch.findFirstIndex(
@@ -118,12 +121,12 @@ public final class RetentionSearch {
                 : segments.get(index).getBasePosition();
     }
 
-    private void readRun(SegmentIndex segment, int slot, Consumer<@Nullable BatchRun> callback) {
-        if (segment.getBatchCount(slot) == 0) {
-            callback.accept(new BatchRun(slot, new long[0], 0));
+    private void readRun(SegmentIndex segment, int ordinal, Consumer<@Nullable BatchRun> callback) {
+        if (segment.getBatchCount(ordinal) == 0) {
+            callback.accept(new BatchRun(ordinal, new long[0], 0));
             return;
         }
-        segment.readRun(store.getFiles(), slot, run -> {
+        segment.readRun(store.getFiles(), ordinal, run -> {
             if (run == null) {
                 store.getLog().reportDamage(segment.getBasePosition());
             }
@@ -131,15 +134,15 @@ public final class RetentionSearch {
         });
     }
 
-    private long countBytesFrom(int segmentIndex, int[] slots) {
+    private long countBytesFrom(int segmentIndex, int[] ordinals) {
         SegmentIndex openSegment = store.getIndex().getOpenSegment();
         long[] before = getEarlierBytes(store.getIndex().getSegments().get(segmentIndex));
         long[] sealed = getEarlierBytes(openSegment);
         long byteCount = 0;
-        for (int slot : slots) {
-            byteCount += openSegment.getByteCount(slot)
-                    + (slot < sealed.length ? sealed[slot] : 0)
-                    - (slot < before.length ? before[slot] : 0);
+        for (int ordinal : ordinals) {
+            byteCount += openSegment.getByteCount(ordinal)
+                    + (ordinal < sealed.length ? sealed[ordinal] : 0)
+                    - (ordinal < before.length ? before[ordinal] : 0);
         }
         return byteCount;
     }
@@ -161,8 +164,8 @@ public final class RetentionSearch {
         for (int index = earlierBytesByBase.size(); index < segments.size(); index++) {
             SegmentIndex previous = segments.get(index - 1);
             long[] totals = Arrays.copyOf(
-                    getEarlierBytes(previous), previous.getEndBounds().getSlotCount());
-            Arrays.setAll(totals, slot -> totals[slot] + previous.getByteCount(slot));
+                    getEarlierBytes(previous), previous.getEndBounds().getOrdinalCount());
+            Arrays.setAll(totals, ordinal -> totals[ordinal] + previous.getByteCount(ordinal));
             earlierBytesByBase.put(segments.get(index).getBasePosition(), totals);
         }
     }

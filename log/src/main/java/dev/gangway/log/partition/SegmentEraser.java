@@ -29,7 +29,7 @@ public final class SegmentEraser {
         this.store = store;
     }
 
-    /** Whether the open segment has a batch below {@code offsets}, which are by slot. */
+    /** Whether the open segment has a batch below {@code offsets}, which are by ordinal. */
     public boolean isOpenSegmentErasable(long[] offsets) {
         return computeLabel(store.getIndex().getSegments().size() - 1, offsets) > 0;
     }
@@ -64,9 +64,9 @@ public final class SegmentEraser {
         PartitionBounds startBounds = store.getIndex().getStartBounds(segmentIndex);
         PartitionBounds storedBounds = findStoredBounds(segmentIndex);
         long label = 0;
-        for (int slot = 0; slot < offsets.length; slot++) {
-            long offset = Math.min(offsets[slot], storedBounds.getEndOffset(slot));
-            label += offset > startBounds.getEndOffset(slot) ? offset : 0;
+        for (int ordinal = 0; ordinal < offsets.length; ordinal++) {
+            long offset = Math.min(offsets[ordinal], storedBounds.getEndOffset(ordinal));
+            label += offset > startBounds.getEndOffset(ordinal) ? offset : 0;
         }
         return label;
     }
@@ -88,10 +88,11 @@ public final class SegmentEraser {
         PartitionTable partitions = store.getState().getPartitions();
         // A batch at an offset that its partition has not reached was discarded by a fence.
         EntryBatches.BatchFilter filter = (topicId, partition, baseOffset) -> {
-            int slot = partitions.findSlot(topicId, partition);
-            return slot < offsets.length
-                    && (baseOffset < offsets[slot]
-                            || baseOffset >= Math.max(storedBounds.getEndOffset(slot), partitions.getNextOffset(slot)));
+            int ordinal = partitions.findOrdinal(topicId, partition);
+            return ordinal < offsets.length
+                    && (baseOffset < offsets[ordinal]
+                            || baseOffset
+                                    >= Math.max(storedBounds.getEndOffset(ordinal), partitions.getNextOffset(ordinal)));
         };
         long base = segment.getBasePosition();
         store.getFiles()

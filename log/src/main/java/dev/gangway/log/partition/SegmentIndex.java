@@ -82,29 +82,29 @@ public final class SegmentIndex {
     }
 
     void addBatch(StoredBatch batch) {
-        int slot = batch.slot();
-        if (slot >= runs.length) {
-            growSlots(Math.max(slot + 1, endBounds.getSlotCount()));
+        int ordinal = batch.ordinal();
+        if (ordinal >= runs.length) {
+            growOrdinals(Math.max(ordinal + 1, endBounds.getOrdinalCount()));
         }
-        runs[slot] = BatchRun.appendBatch(runs[slot], batchCounts[slot]++, batch);
-        byteCounts[slot] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[slot] + batch.size());
+        runs[ordinal] = BatchRun.appendBatch(runs[ordinal], batchCounts[ordinal]++, batch);
+        byteCounts[ordinal] = (int) Math.min(Integer.MAX_VALUE, (long) byteCounts[ordinal] + batch.size());
         endBounds.addBatch(batch);
     }
 
-    private void growSlots(int slotCount) {
+    private void growOrdinals(int ordinalCount) {
         int oldCount = runs.length;
-        batchCounts = Arrays.copyOf(batchCounts, slotCount);
-        byteCounts = Arrays.copyOf(byteCounts, slotCount);
-        runs = Arrays.copyOf(runs, slotCount);
-        Arrays.fill(runs, oldCount, slotCount, NO_RUN);
+        batchCounts = Arrays.copyOf(batchCounts, ordinalCount);
+        byteCounts = Arrays.copyOf(byteCounts, ordinalCount);
+        runs = Arrays.copyOf(runs, ordinalCount);
+        Arrays.fill(runs, oldCount, ordinalCount, NO_RUN);
     }
 
     /** Drops the runs of a segment whose index file is durable, and returns their arrays for {@link #reuseArrays}. */
     long[][] releaseRuns() {
         long[][] arrays = runs;
-        for (int slot = 0; slot < arrays.length; slot++) {
-            if (new BatchRun(slot, arrays[slot], batchCounts[slot]).isMostlyUnused()) {
-                arrays[slot] = NO_RUN;
+        for (int ordinal = 0; ordinal < arrays.length; ordinal++) {
+            if (new BatchRun(ordinal, arrays[ordinal], batchCounts[ordinal]).isMostlyUnused()) {
+                arrays[ordinal] = NO_RUN;
             }
         }
         runs = new long[0][];
@@ -117,7 +117,7 @@ public final class SegmentIndex {
      * copy every new one twice.
      */
     void reuseArrays(long[][] arrays) {
-        growSlots(arrays.length);
+        growOrdinals(arrays.length);
         runs = arrays;
     }
 
@@ -125,42 +125,42 @@ public final class SegmentIndex {
         return runsInMemory;
     }
 
-    /** The run of {@code slot}, which may be empty. It is valid until {@link #releaseRuns}. */
-    BatchRun getRun(int slot) {
-        return new BatchRun(slot, slot < runs.length ? runs[slot] : NO_RUN, getBatchCount(slot));
+    /** The run of {@code ordinal}, which may be empty. It is valid until {@link #releaseRuns}. */
+    BatchRun getRun(int ordinal) {
+        return new BatchRun(ordinal, ordinal < runs.length ? runs[ordinal] : NO_RUN, getBatchCount(ordinal));
     }
 
-    /** Yields the non-empty run of {@code slot}, possibly inside the call, or null if the index file is damaged. */
-    void readRun(ShardFiles files, int slot, Consumer<@Nullable BatchRun> callback) {
-        int batchCount = batchCounts[slot];
+    /** Yields the non-empty run of {@code ordinal}, possibly inside the call, or null if the index file is damaged. */
+    void readRun(ShardFiles files, int ordinal, Consumer<@Nullable BatchRun> callback) {
+        int batchCount = batchCounts[ordinal];
         if (runsInMemory) {
-            callback.accept(getRun(slot));
+            callback.accept(getRun(ordinal));
             return;
         }
         long offset = summaryBytes;
-        for (int earlierSlot = 0; earlierSlot < slot; earlierSlot++) {
-            offset += BatchRun.getStoredBytes(batchCounts[earlierSlot]);
+        for (int earlierOrdinal = 0; earlierOrdinal < ordinal; earlierOrdinal++) {
+            offset += BatchRun.getStoredBytes(batchCounts[earlierOrdinal]);
         }
         files.readIndex(basePosition, offset, BatchRun.getStoredBytes(batchCount), data -> {
             BatchRun run = null;
             if (data != null) {
-                run = BatchRun.readFrom(data, slot, batchCount);
+                run = BatchRun.readFrom(data, ordinal, batchCount);
                 data.release();
             }
             callback.accept(run);
         });
     }
 
-    /** Yields whether the stored runs from {@code firstSlot} on are intact. */
-    void verifyRuns(ShardFiles files, int firstSlot, Consumer<Boolean> callback) {
-        for (int slot = firstSlot; slot < batchCounts.length; slot++) {
-            if (batchCounts[slot] > 0) {
-                int nextSlot = slot + 1;
-                readRun(files, slot, run -> {
+    /** Yields whether the stored runs from {@code firstOrdinal} on are intact. */
+    void verifyRuns(ShardFiles files, int firstOrdinal, Consumer<Boolean> callback) {
+        for (int ordinal = firstOrdinal; ordinal < batchCounts.length; ordinal++) {
+            if (batchCounts[ordinal] > 0) {
+                int nextOrdinal = ordinal + 1;
+                readRun(files, ordinal, run -> {
                     if (run == null) {
                         callback.accept(false);
                     } else {
-                        verifyRuns(files, nextSlot, callback);
+                        verifyRuns(files, nextOrdinal, callback);
                     }
                 });
                 return;
@@ -175,8 +175,8 @@ public final class SegmentIndex {
         endBounds.writeTo(output.writeLong(basePosition).writeLong(dataPosition));
         output.writeLong(endPosition).writeLong(endClockMs);
 
-        for (int slot = 0; slot < endBounds.getSlotCount(); slot++) {
-            output.writeInt(getBatchCount(slot)).writeInt(getByteCount(slot));
+        for (int ordinal = 0; ordinal < endBounds.getOrdinalCount(); ordinal++) {
+            output.writeInt(getBatchCount(ordinal)).writeInt(getByteCount(ordinal));
         }
         output.writeInt(events.size());
         for (LogEvent event : events) {
@@ -219,10 +219,10 @@ public final class SegmentIndex {
         segment.summaryBytes = summaryBytes;
         segment.endPosition = input.readLong();
         segment.endClockMs = input.readLong();
-        segment.growSlots(segment.endBounds.getSlotCount());
-        for (int slot = 0; slot < segment.batchCounts.length; slot++) {
-            segment.batchCounts[slot] = input.readInt();
-            segment.byteCounts[slot] = input.readInt();
+        segment.growOrdinals(segment.endBounds.getOrdinalCount());
+        for (int ordinal = 0; ordinal < segment.batchCounts.length; ordinal++) {
+            segment.batchCounts[ordinal] = input.readInt();
+            segment.byteCounts[ordinal] = input.readInt();
         }
         for (int eventCount = input.readInt(); eventCount > 0; eventCount--) {
             LogEvent.Kind kind = EVENT_KINDS.get(input.readByte());
@@ -232,12 +232,12 @@ public final class SegmentIndex {
         return segment;
     }
 
-    int getBatchCount(int slot) {
-        return slot < batchCounts.length ? batchCounts[slot] : 0;
+    int getBatchCount(int ordinal) {
+        return ordinal < batchCounts.length ? batchCounts[ordinal] : 0;
     }
 
-    int getByteCount(int slot) {
-        return slot < byteCounts.length ? byteCounts[slot] : 0;
+    int getByteCount(int ordinal) {
+        return ordinal < byteCounts.length ? byteCounts[ordinal] : 0;
     }
 
     List<LogEvent> getEvents() {

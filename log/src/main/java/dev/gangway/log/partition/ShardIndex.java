@@ -192,12 +192,12 @@ public final class ShardIndex {
         return logStart;
     }
 
-    public long getStartOffset(int slot) {
-        return logStart.bounds().getEndOffset(slot);
+    public long getStartOffset(int ordinal) {
+        return logStart.bounds().getEndOffset(ordinal);
     }
 
-    public long getEndOffset(int slot) {
-        return getOpenSegment().getEndBounds().getEndOffset(slot);
+    public long getEndOffset(int ordinal) {
+        return getOpenSegment().getEndBounds().getEndOffset(ordinal);
     }
 
     /** The batches that have become visible since the replica was loaded. */

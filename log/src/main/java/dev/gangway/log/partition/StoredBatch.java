@@ -5,10 +5,10 @@ import io.netty.buffer.ByteBuf;
 /**
  * Where one record batch is stored.
  *
- * @param slot the partition's number in {@link PartitionTable}
+ * @param ordinal the partition's number in {@link PartitionTable}
  * @param timestampMs once the batch is decided, the largest timestamp of it and all earlier batches of its partition
  */
-public record StoredBatch(int slot, long position, int size, long baseOffset, long endOffset, long timestampMs) {
+public record StoredBatch(int ordinal, long position, int size, long baseOffset, long endOffset, long timestampMs) {
     static StoredBatch readFrom(ByteBuf input) {
         return new StoredBatch(
                 input.readInt(),
@@ -20,7 +20,7 @@ public record StoredBatch(int slot, long position, int size, long baseOffset, lo
     }
 
     void writeTo(ByteBuf output) {
-        output.writeInt(slot).writeLong(position).writeInt(size);
+        output.writeInt(ordinal).writeLong(position).writeInt(size);
         output.writeLong(baseOffset).writeLong(endOffset).writeLong(timestampMs);
     }
 }

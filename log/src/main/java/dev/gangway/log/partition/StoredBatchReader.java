@@ -38,16 +38,17 @@ public final class StoredBatchReader {
 
     public void readBatches(BatchQuery query, Consumer<@Nullable Result> callback) {
         if (index.startsInOpenSegment(query)) {
-            readData(selectBatches(query, List.of(index.getOpenSegment().getRun(query.slot()))), callback);
+            readData(selectBatches(query, List.of(index.getOpenSegment().getRun(query.ordinal()))), callback);
         } else {
             findBatches(query, batches -> readData(batches, callback));
         }
     }
 
     /** Finds the first batch with a timestamp of at least {@code timestampMs}; the list is empty if there is none. */
-    public void findFirstBatch(int slot, long timestampMs, Consumer<@Nullable List<StoredBatch>> callback) {
+    public void findFirstBatch(int ordinal, long timestampMs, Consumer<@Nullable List<StoredBatch>> callback) {
         long afterTimestampMs = Math.max(timestampMs, Long.MIN_VALUE + 1) - 1;
-        findBatches(new BatchQuery(slot, index.getStartOffset(slot), afterTimestampMs, Long.MAX_VALUE, 0), callback);
+        findBatches(
+                new BatchQuery(ordinal, index.getStartOffset(ordinal), afterTimestampMs, Long.MAX_VALUE, 0), callback);
     }
 
     private void findBatches(BatchQuery query, Consumer<@Nullable List<StoredBatch>> callback) {
@@ -67,7 +68,7 @@ public final class StoredBatchReader {
         for (int runIndex = 0; runIndex < segments.size(); runIndex++) {
             int resultIndex = runIndex;
             SegmentIndex segment = segments.get(runIndex);
-            segment.readRun(files, query.slot(), run -> {
+            segment.readRun(files, query.ordinal(), run -> {
                 if (run == null) {
                     log.reportDamage(segment.getBasePosition());
                 }
@@ -89,7 +90,7 @@ public final class StoredBatchReader {
      */
     private List<SegmentIndex> selectSegments(BatchQuery query) {
         List<SegmentIndex> segments = index.getSegments();
-        int slot = query.slot();
+        int ordinal = query.ordinal();
         int firstIndex = BinarySearch.findFirstIndex(
                 0,
                 segments.size(),
@@ -100,16 +101,16 @@ public final class StoredBatchReader {
             SegmentIndex segment = segments.get(segmentIndex);
             if (segment.isGap()) {
                 long startOffset = segmentIndex == 0
-                        ? index.getStartOffset(slot)
-                        : segments.get(segmentIndex - 1).getEndBounds().getEndOffset(slot);
-                if (segment.getEndBounds().getEndOffset(slot) > startOffset) {
+                        ? index.getStartOffset(ordinal)
+                        : segments.get(segmentIndex - 1).getEndBounds().getEndOffset(ordinal);
+                if (segment.getEndBounds().getEndOffset(ordinal) > startOffset) {
                     return selected.isEmpty() ? List.of(segment) : selected;
                 }
             }
-            if (segment.getBatchCount(slot) == 0) {
+            if (segment.getBatchCount(ordinal) == 0) {
                 continue;
             }
-            byteCount += selected.isEmpty() ? 0 : segment.getByteCount(slot);
+            byteCount += selected.isEmpty() ? 0 : segment.getByteCount(ordinal);
             selected.add(segment);
             if (byteCount >= query.maxBytes() || selected.size() == MAX_SEGMENTS_PER_READ) {
                 break;

@@ -66,7 +66,7 @@ public final class LocalNode {
 
     /** The shard's other voters and learners. */
     List<String> findPeerIds(ShardInfo shard) {
-        return shard.listHolders().stream()
+        return shard.listReplicaNodes().stream()
                 .filter(replicaId -> !replicaId.equals(id))
                 .toList();
     }

@@ -39,7 +39,8 @@ final class LossAcceptance {
                         first.getBasePosition());
                 PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
                 PartitionBounds lostBounds = segments.get(index - 1).getEndBounds();
-                IntStream.range(0, lostBounds.getSlotCount()).forEach(slot -> bounds.raiseTo(slot, lostBounds));
+                IntStream.range(0, lostBounds.getOrdinalCount())
+                        .forEach(ordinal -> bounds.raiseTo(ordinal, lostBounds));
                 ByteBuf entry = leader.allocateEntry(EntryType.TRIM, 256);
                 new LogStart(first.getBasePosition(), first.getDataPosition(), bounds).writeTo(entry);
                 leader.appendEntry(entry);

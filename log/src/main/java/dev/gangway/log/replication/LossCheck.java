@@ -23,7 +23,7 @@ final class LossCheck {
     static @Nullable RecoveryWait findLostInput(List<ReadOffset> readOffsets, ShardStore adoptedStore) {
         PartitionTable partitions = adoptedStore.getState().getPartitions();
         for (ReadOffset read : readOffsets) {
-            long endOffset = partitions.getNextOffset(partitions.findSlot(read.topicId(), read.partition()));
+            long endOffset = partitions.getNextOffset(partitions.findOrdinal(read.topicId(), read.partition()));
             if (read.offset() > endOffset) {
                 return new RecoveryWait(
                         Wait.RECORDED_POSITION,

@@ -75,11 +75,11 @@ final class TailRepair implements ShardLoader.PeerSource {
                 });
     }
 
-    private void fetchDamagedEntries(Request current, EntryFetcher fetcher, boolean holdsNextEntry) {
+    private void fetchDamagedEntries(Request current, EntryFetcher fetcher, boolean containsNextEntry) {
         fetcher.fetchEntries(
                 current.position,
                 current.next.position(),
-                entry -> holdsNextEntry || Entries.getTerm(entry) == current.next.previousTerm(),
+                entry -> containsNextEntry || Entries.getTerm(entry) == current.next.previousTerm(),
                 entries -> {
                     if (entries.isReadable()) {
                         completeRequest(current, entries);

@@ -33,8 +33,8 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
     }
 
     private void readBatches(ShardStore store) {
-        int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partition());
-        long deletedThroughMs = store.getIndex().getLogStart().bounds().getMaxTimestampMs(slot);
+        int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), request.partition());
+        long deletedThroughMs = store.getIndex().getLogStart().bounds().getMaxTimestampMs(ordinal);
         if (deletedThroughMs > request.afterTimestampMs()) {
             responder.sendFailure(
                     LogResponse.Code.OUT_OF_RANGE,
@@ -42,9 +42,9 @@ record ChangelogRequest(Shard shard, LogRequest.FetchChangelog request, Responde
                             + ", above afterTimestampMs=" + request.afterTimestampMs());
             return;
         }
-        long endOffset = store.getIndex().getEndOffset(slot);
+        long endOffset = store.getIndex().getEndOffset(ordinal);
         BatchQuery query = BatchQuery.afterTimestamp(
-                slot, request.afterTimestampMs(), Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
+                ordinal, request.afterTimestampMs(), Math.min(request.maxBytes(), MAX_RESPONSE_BYTES));
         store.getReader().readBatches(query, result -> {
             if (result == null) {
                 responder.sendReadFailure(request.shardId());

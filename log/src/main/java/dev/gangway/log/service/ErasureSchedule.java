@@ -18,7 +18,7 @@ final class ErasureSchedule {
     private final ShardStore store;
     private final SegmentEraser eraser;
 
-    // By slot. A sampled start offset becomes erasable one delay later.
+    // By ordinal. A sampled start offset becomes erasable one delay later.
     private long[] erasableOffsets = new long[0];
     private long[] sampledOffsets = new long[0];
     private long[] sampleTimesNs = new long[0];
@@ -67,12 +67,13 @@ final class ErasureSchedule {
             sampleTimesNs = Arrays.copyOf(sampleTimesNs, delaysMs.length);
         }
         long nowNs = services.node().getNanoTime();
-        for (int slot = 0; slot < delaysMs.length; slot++) {
-            if (slot >= oldCount || TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimesNs[slot]) >= delaysMs[slot]) {
-                long startOffset = store.getIndex().getStartOffset(slot);
-                erasableOffsets[slot] = slot >= oldCount ? startOffset : sampledOffsets[slot];
-                sampledOffsets[slot] = startOffset;
-                sampleTimesNs[slot] = nowNs;
+        for (int ordinal = 0; ordinal < delaysMs.length; ordinal++) {
+            if (ordinal >= oldCount
+                    || TimeUnit.NANOSECONDS.toMillis(nowNs - sampleTimesNs[ordinal]) >= delaysMs[ordinal]) {
+                long startOffset = store.getIndex().getStartOffset(ordinal);
+                erasableOffsets[ordinal] = ordinal >= oldCount ? startOffset : sampledOffsets[ordinal];
+                sampledOffsets[ordinal] = startOffset;
+                sampleTimesNs[ordinal] = nowNs;
             }
         }
     }

@@ -42,8 +42,8 @@ final class InputFetch implements WaitingRequests.Request {
 
     private boolean hasUnreadRecord(ShardStore store) {
         return request.positions().stream().anyMatch(position -> {
-            int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
-            return store.getIndex().getEndOffset(slot) > position.offset();
+            int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), position.partition());
+            return store.getIndex().getEndOffset(ordinal) > position.offset();
         });
     }
 

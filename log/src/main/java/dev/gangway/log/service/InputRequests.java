@@ -48,9 +48,9 @@ final class InputRequests {
         ShardStore store = leader.getStore();
         ShardIndex index = store.getIndex();
         for (LogRequest.InputPosition position : request.positions()) {
-            int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
-            if (position.offset() < index.getStartOffset(slot) || position.offset() > index.getEndOffset(slot)) {
-                reportOutOfRange(leader, request.shardId(), position, slot, responder);
+            int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), position.partition());
+            if (position.offset() < index.getStartOffset(ordinal) || position.offset() > index.getEndOffset(ordinal)) {
+                reportOutOfRange(leader, request.shardId(), position, ordinal, responder);
                 return;
             } else if (!output && position.clockMs() > index.getClockMs()) {
                 responder.sendRetry("clockMs=" + position.clockMs() + " is ahead of the shard's clock");
@@ -95,10 +95,10 @@ final class InputRequests {
 
     /** A deposed leader may lack what the reader has seen, so only a confirmed one calls an offset invalid. */
     private static void reportOutOfRange(
-            Leader leader, int shardId, LogRequest.InputPosition position, int slot, Responder responder) {
+            Leader leader, int shardId, LogRequest.InputPosition position, int ordinal, Responder responder) {
         leader.confirmLeadership(confirmed -> {
-            long startOffset = leader.getStore().getIndex().getStartOffset(slot);
-            long endOffset = leader.getStore().getIndex().getEndOffset(slot);
+            long startOffset = leader.getStore().getIndex().getStartOffset(ordinal);
+            long endOffset = leader.getStore().getIndex().getEndOffset(ordinal);
             if (confirmed && (position.offset() < startOffset || position.offset() > endOffset)) {
                 responder.sendFailure(
                         LogResponse.Code.OUT_OF_RANGE,
@@ -116,10 +116,10 @@ final class InputRequests {
             LogRequest.InputPosition position,
             int maxBytes,
             Consumer<@Nullable PartitionData> callback) {
-        int slot = store.getState().getPartitions().findSlot(request.topicId(), position.partition());
-        long endOffset = store.getIndex().getEndOffset(slot);
+        int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), position.partition());
+        long endOffset = store.getIndex().getEndOffset(ordinal);
         BatchQuery query = new BatchQuery(
-                slot, position.offset(), Long.MIN_VALUE, Long.MAX_VALUE, Math.min(position.maxBytes(), maxBytes));
+                ordinal, position.offset(), Long.MIN_VALUE, Long.MAX_VALUE, Math.min(position.maxBytes(), maxBytes));
         store.getReader().readBatches(query, result -> {
             if (result == null) {
                 callback.accept(null);
@@ -142,8 +142,8 @@ final class InputRequests {
             int maxBytes,
             Consumer<@Nullable PartitionData> callback) {
         ShardIndex index = store.getIndex();
-        int slot = store.getState().getPartitions().findSlot(topicId, position.partition());
-        long endOffset = index.getEndOffset(slot);
+        int ordinal = store.getState().getPartitions().findOrdinal(topicId, position.partition());
+        long endOffset = index.getEndOffset(ordinal);
         long gapClockMs = index.findGapClockMs(position.clockMs());
         if (gapClockMs <= position.clockMs()) {
             store.getReader().reportGapRead();
@@ -153,7 +153,7 @@ final class InputRequests {
         long maxClockMs = Math.min(gapClockMs, index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION));
         List<LogEvent> events = index.findEvents(position.clockMs(), maxClockMs);
         BatchQuery query = new BatchQuery(
-                slot, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));
+                ordinal, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));
         store.getReader().readBatches(query, result -> {
             if (result == null) {
                 callback.accept(null);
@@ -208,17 +208,18 @@ final class InputRequests {
                 });
         for (int index = 0; index < endOffsets.length; index++) {
             int resultIndex = index;
-            int slot = store.getState().getPartitions().findSlot(request.topicId(), request.partitions()[index]);
-            endOffsets[index] = store.getIndex().getEndOffset(slot);
+            int ordinal = store.getState().getPartitions().findOrdinal(request.topicId(), request.partitions()[index]);
+            endOffsets[index] = store.getIndex().getEndOffset(ordinal);
             store.getReader()
-                    .findFirstBatch(slot, request.timestampMs(), batches -> collector.setResult(resultIndex, batches));
+                    .findFirstBatch(
+                            ordinal, request.timestampMs(), batches -> collector.setResult(resultIndex, batches));
         }
     }
 
     private static long findDeletedThroughMs(ShardStore store, LogRequest.ResolveOffsets request) {
         return Arrays.stream(request.partitions())
-                .map(partition -> store.getState().getPartitions().findSlot(request.topicId(), partition))
-                .mapToLong(slot -> store.getIndex().getLogStart().bounds().getMaxTimestampMs(slot))
+                .map(partition -> store.getState().getPartitions().findOrdinal(request.topicId(), partition))
+                .mapToLong(ordinal -> store.getIndex().getLogStart().bounds().getMaxTimestampMs(ordinal))
                 .max()
                 .orElseThrow();
     }

@@ -67,7 +67,7 @@ final class InputWriter {
         PartitionTable partitions = state.getPartitions();
         return IntStream.range(0, topic.partitionCount())
                 .filter(partition -> topic.findShardId(partition) == shardId)
-                .anyMatch(partition -> partitions.getNextOffset(partitions.findSlot(topicId, partition)) > 0);
+                .anyMatch(partition -> partitions.getNextOffset(partitions.findOrdinal(topicId, partition)) > 0);
     }
 
     /** A batch is checked against the entries before its own, so a repeated partition starts another entry. */
@@ -105,9 +105,9 @@ final class InputWriter {
         ByteBuf entry = leader.allocateEntry(EntryType.INPUT_BATCHES, bodyBytes);
         List<Answer> answers = new ArrayList<>(batches.size());
         for (ProducedBatch batch : batches) {
-            int slot = state.getPartitions().findSlot(topicId, batch.partition());
+            int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             ProducerTable.SequenceCheck check = state.getProducers()
-                    .checkSequence(slot, batch.data(), batch.data().readerIndex());
+                    .checkSequence(ordinal, batch.data(), batch.data().readerIndex());
             ProducerTable.Verdict verdict = check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER
                     ? unknownProducers.classifyBatch(batch.partition(), batch.data())
                     : check.verdict();
@@ -123,7 +123,7 @@ final class InputWriter {
                     answers.add(new Answer(
                             batch.callback(), new ProduceResult(Status.OK, check.baseOffset(), check.appendTimeMs())));
                 case NEXT -> {
-                    long baseOffset = state.getPartitions().getNextOffset(slot);
+                    long baseOffset = state.getPartitions().getNextOffset(ordinal);
                     if (expectsOtherOffset(batch.data(), baseOffset)) {
                         answers.add(new Answer(batch.callback(), createRefusal(Status.OFFSET_OUT_OF_RANGE)));
                     } else {

@@ -59,10 +59,10 @@ final class JobWriter {
         for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
             LogRequest.Range range = ranges.get(rangeIndex);
             ByteBuf batches = payload.readSlice(range.byteCount());
-            int slot = partitions.findSlot(range.topicId(), range.partition());
-            OutputPosition position = state.getJob().getPosition(slot);
+            int ordinal = partitions.findOrdinal(range.topicId(), range.partition());
+            OutputPosition position = state.getJob().getPosition(ordinal);
             if (range.continuesAt(position)) {
-                accepted.add(new AcceptedRange(range, batches, partitions.getNextOffset(slot)));
+                accepted.add(new AcceptedRange(range, batches, partitions.getNextOffset(ordinal)));
             } else {
                 refusals.add(new LogResponse.Refusal(rangeIndex, position));
             }

@@ -120,9 +120,9 @@ final class LocalPartitionService implements PartitionService {
         if (leader == null) {
             return new OffsetRange(explainMissingLeader(topicId, partition), -1, -1);
         }
-        int slot = findSlot(leader, topicId, partition);
+        int ordinal = findOrdinal(leader, topicId, partition);
         ShardIndex index = leader.getStore().getIndex();
-        return new OffsetRange(Status.OK, index.getStartOffset(slot), index.getEndOffset(slot));
+        return new OffsetRange(Status.OK, index.getStartOffset(ordinal), index.getEndOffset(ordinal));
     }
 
     @Override
@@ -130,13 +130,13 @@ final class LocalPartitionService implements PartitionService {
         Leader leader = findLeader(topicId, partition);
         if (leader == null) {
             callback.accept(new ReadResult(explainMissingLeader(topicId, partition), Unpooled.EMPTY_BUFFER));
-        } else if (offset <= leader.getStore().getIndex().getEndOffset(findSlot(leader, topicId, partition))) {
-            readBatches(leader, findSlot(leader, topicId, partition), offset, maxBytes, callback);
+        } else if (offset <= leader.getStore().getIndex().getEndOffset(findOrdinal(leader, topicId, partition))) {
+            readBatches(leader, findOrdinal(leader, topicId, partition), offset, maxBytes, callback);
         } else {
             // The consumer may have seen this offset on a later leader.
             leader.confirmLeadership(confirmed -> {
                 if (confirmed) {
-                    readBatches(leader, findSlot(leader, topicId, partition), offset, maxBytes, callback);
+                    readBatches(leader, findOrdinal(leader, topicId, partition), offset, maxBytes, callback);
                 } else {
                     callback.accept(new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER));
                 }
@@ -144,16 +144,17 @@ final class LocalPartitionService implements PartitionService {
         }
     }
 
-    private static void readBatches(Leader leader, int slot, long offset, int maxBytes, Consumer<ReadResult> callback) {
+    private static void readBatches(
+            Leader leader, int ordinal, long offset, int maxBytes, Consumer<ReadResult> callback) {
         ShardIndex index = leader.getStore().getIndex();
-        if (offset < index.getStartOffset(slot) || offset > index.getEndOffset(slot)) {
+        if (offset < index.getStartOffset(ordinal) || offset > index.getEndOffset(ordinal)) {
             callback.accept(new ReadResult(Status.OFFSET_OUT_OF_RANGE, Unpooled.EMPTY_BUFFER));
             return;
         }
         leader.getStore()
                 .getReader()
                 .readBatches(
-                        BatchQuery.fromOffset(slot, offset, maxBytes),
+                        BatchQuery.fromOffset(ordinal, offset, maxBytes),
                         result -> callback.accept(
                                 result == null
                                         ? new ReadResult(Status.NOT_LEADER, Unpooled.EMPTY_BUFFER)
@@ -167,7 +168,7 @@ final class LocalPartitionService implements PartitionService {
             callback.accept(new TimestampResult(explainMissingLeader(topicId, partition), -1, -1));
             return;
         }
-        leader.getStore().getReader().findFirstBatch(findSlot(leader, topicId, partition), timestampMs, batches -> {
+        leader.getStore().getReader().findFirstBatch(findOrdinal(leader, topicId, partition), timestampMs, batches -> {
             if (batches == null || batches.isEmpty()) {
                 callback.accept(new TimestampResult(batches == null ? Status.NOT_LEADER : Status.OK, -1, -1));
             } else {
@@ -213,7 +214,7 @@ final class LocalPartitionService implements PartitionService {
         return findTopic(topicId, partition) == null ? Status.UNKNOWN_PARTITION : Status.NOT_LEADER;
     }
 
-    private static int findSlot(Leader leader, int topicId, int partition) {
-        return leader.getStore().getState().getPartitions().findSlot(topicId, partition);
+    private static int findOrdinal(Leader leader, int topicId, int partition) {
+        return leader.getStore().getState().getPartitions().findOrdinal(topicId, partition);
     }
 }

@@ -95,8 +95,8 @@ final class LogTrimmer {
         long[] pinnedTimestampsMs = policy.findPinnedTimestamps(store.getState().getPartitions());
         List<SegmentIndex> segments = store.getIndex().getSegments();
         int trimCount = countLeadingSegments(index -> IntStream.range(0, pinnedTimestampsMs.length)
-                .allMatch(slot ->
-                        segments.get(index).getEndBounds().getMaxTimestampMs(slot) <= pinnedTimestampsMs[slot]));
+                .allMatch(ordinal ->
+                        segments.get(index).getEndBounds().getMaxTimestampMs(ordinal) <= pinnedTimestampsMs[ordinal]));
         SegmentIndex first = segments.get(trimCount);
         if (trimCount > 0
                 && first.getBasePosition() > store.getState().getLogStart().indexPosition()) {
@@ -109,33 +109,36 @@ final class LogTrimmer {
 
     private void findExpiredPositions(RetentionPolicy policy) {
         PartitionTable partitions = store.getState().getPartitions();
-        // The slots that keep this value are those of deleted topics.
-        long[] positions = new long[partitions.getSlotCount()];
+        // The ordinals that keep this value are those of deleted topics.
+        long[] positions = new long[partitions.getOrdinalCount()];
         Arrays.fill(positions, Long.MAX_VALUE);
         Runnable nextStep = () -> findStartOffsets(policy, positions);
         List<SpaceReport.TopicSize> sizes = new ArrayList<>();
         pendingSearchCount++;
         for (TopicInfo topic : policy.topics()) {
-            int[] slots = RetentionPolicy.findSlots(topic, partitions);
-            Arrays.stream(slots).forEach(slot -> positions[slot] = 0);
+            int[] ordinals = RetentionPolicy.findOrdinals(topic, partitions);
+            Arrays.stream(ordinals).forEach(ordinal -> positions[ordinal] = 0);
             cursorsByTopicId
                     .computeIfAbsent(topic.id(), topicId -> new ClockCursor(store))
                     .findPosition(
                             services.clock().subtractElapsedMs(topic.retentionMs()),
-                            startSearch(positions, slots, nextStep));
+                            startSearch(positions, ordinals, nextStep));
             if (topic.retentionBytes() != TopicInfo.UNLIMITED) {
                 sizes.add(new SpaceReport.TopicSize(
-                        topic.id(), policy.shard().id(), Math.min(topic.retentionBytes(), search.countBytes(slots))));
+                        topic.id(),
+                        policy.shard().id(),
+                        Math.min(topic.retentionBytes(), search.countBytes(ordinals))));
                 search.findSizePosition(
-                        slots,
+                        ordinals,
                         findShardLimitBytes(topic, policy.shard().id()),
-                        startSearch(positions, slots, nextStep));
+                        startSearch(positions, ordinals, nextStep));
             }
             for (int index = 0;
-                    topic.partitionRetentionBytes() != TopicInfo.UNLIMITED && index < slots.length;
+                    topic.partitionRetentionBytes() != TopicInfo.UNLIMITED && index < ordinals.length;
                     index++) {
-                int[] slot = {slots[index]};
-                search.findSizePosition(slot, topic.partitionRetentionBytes(), startSearch(positions, slot, nextStep));
+                int[] ordinal = {ordinals[index]};
+                search.findSizePosition(
+                        ordinal, topic.partitionRetentionBytes(), startSearch(positions, ordinal, nextStep));
             }
         }
         topicSizes = sizes;
@@ -157,10 +160,10 @@ final class LogTrimmer {
         return remainingBytes;
     }
 
-    private LongConsumer startSearch(long[] positions, int[] slots, Runnable nextStep) {
+    private LongConsumer startSearch(long[] positions, int[] ordinals, Runnable nextStep) {
         pendingSearchCount++;
         return position -> {
-            Arrays.stream(slots).forEach(slot -> positions[slot] = Math.max(positions[slot], position));
+            Arrays.stream(ordinals).forEach(ordinal -> positions[ordinal] = Math.max(positions[ordinal], position));
             finishSearch(nextStep);
         };
     }
@@ -180,9 +183,10 @@ final class LogTrimmer {
             }
         };
         pendingSearchCount++;
-        for (int slot = 0; slot < positions.length; slot++) {
+        for (int ordinal = 0; ordinal < positions.length; ordinal++) {
             pendingSearchCount++;
-            search.addExpiredBatches(bounds, slot, positions[slot], pinnedOffsets[slot], () -> finishSearch(nextStep));
+            search.addExpiredBatches(
+                    bounds, ordinal, positions[ordinal], pinnedOffsets[ordinal], () -> finishSearch(nextStep));
         }
         finishSearch(nextStep);
     }
@@ -192,14 +196,15 @@ final class LogTrimmer {
         long[] pinnedOffsets = policy.findPinnedOffsets(store.getState().getPartitions());
         PartitionBounds bounds = store.getState().getLogStart().bounds().copyBounds();
         boolean raised = false;
-        for (int slot = 0; slot < pinnedOffsets.length; slot++) {
-            raised |= expiredBounds.getEndOffset(slot) <= pinnedOffsets[slot] && bounds.raiseTo(slot, expiredBounds);
+        for (int ordinal = 0; ordinal < pinnedOffsets.length; ordinal++) {
+            raised |= expiredBounds.getEndOffset(ordinal) <= pinnedOffsets[ordinal]
+                    && bounds.raiseTo(ordinal, expiredBounds);
         }
         long[] startOffsets = IntStream.range(0, pinnedOffsets.length)
                 .mapToLong(bounds::getEndOffset)
                 .toArray();
         long[] neededOffsets = IntStream.range(0, pinnedOffsets.length)
-                .mapToLong(slot -> Math.max(pinnedOffsets[slot], startOffsets[slot]))
+                .mapToLong(ordinal -> Math.max(pinnedOffsets[ordinal], startOffsets[ordinal]))
                 .toArray();
         long expiredClockMs = services.clock().subtractElapsedMs(policy.getLongestRetentionMs());
         List<SegmentIndex> segments = store.getIndex().getSegments();

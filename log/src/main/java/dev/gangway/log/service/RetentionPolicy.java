@@ -28,48 +28,50 @@ record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPi
         pins = pins.stream().filter(pin -> topicIds.contains(pin.topicId())).toList();
     }
 
-    /** The slots of those partitions of {@code topic} that have had a batch. */
-    static int[] findSlots(TopicInfo topic, PartitionTable partitions) {
+    /** The ordinals of those partitions of {@code topic} that have had a batch. */
+    static int[] findOrdinals(TopicInfo topic, PartitionTable partitions) {
         return IntStream.range(0, topic.partitionCount())
-                .map(partition -> partitions.findSlot(topic.id(), partition))
-                .filter(slot -> slot != PartitionTable.NO_SLOT)
+                .map(partition -> partitions.findOrdinal(topic.id(), partition))
+                .filter(ordinal -> ordinal != PartitionTable.NO_ORDINAL)
                 .toArray();
     }
 
-    /** By slot, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
+    /** By ordinal, the first offset that a job needs, or {@link Long#MAX_VALUE}. */
     long[] findPinnedOffsets(PartitionTable partitions) {
-        long[] offsets = new long[partitions.getSlotCount()];
+        long[] offsets = new long[partitions.getOrdinalCount()];
         Arrays.fill(offsets, Long.MAX_VALUE);
-        forEachPinnedSlot(
+        forEachPinnedOrdinal(
                 partitions,
-                (pin, partition, slot) -> offsets[slot] = Math.min(
-                        offsets[slot], partition < pin.offsets().length ? Math.max(0, pin.offsets()[partition]) : 0));
+                (pin, partition, ordinal) -> offsets[ordinal] = Math.min(
+                        offsets[ordinal],
+                        partition < pin.offsets().length ? Math.max(0, pin.offsets()[partition]) : 0));
         return offsets;
     }
 
-    /** By slot of a changelog, the timestamp above which a job needs the batches, or {@link Long#MAX_VALUE}. */
+    /** By ordinal of a changelog, the timestamp above which a job needs the batches, or {@link Long#MAX_VALUE}. */
     long[] findPinnedTimestamps(PartitionTable partitions) {
-        long[] timestampsMs = new long[partitions.getSlotCount()];
+        long[] timestampsMs = new long[partitions.getOrdinalCount()];
         Arrays.fill(timestampsMs, Long.MAX_VALUE);
-        forEachPinnedSlot(
+        forEachPinnedOrdinal(
                 partitions,
-                (pin, partition, slot) -> timestampsMs[slot] = Math.min(timestampsMs[slot], pin.afterTimestampMs()));
+                (pin, partition, ordinal) ->
+                        timestampsMs[ordinal] = Math.min(timestampsMs[ordinal], pin.afterTimestampMs()));
         return timestampsMs;
     }
 
     private interface PinVisitor {
-        void visitSlot(RetentionPin pin, int partition, int slot);
+        void visitOrdinal(RetentionPin pin, int partition, int ordinal);
     }
 
-    private void forEachPinnedSlot(PartitionTable partitions, PinVisitor visitor) {
+    private void forEachPinnedOrdinal(PartitionTable partitions, PinVisitor visitor) {
         for (TopicInfo topic : topics) {
             for (RetentionPin pin : pins) {
                 for (int partition = 0;
                         pin.topicId() == topic.id() && partition < topic.partitionCount();
                         partition++) {
-                    int slot = partitions.findSlot(topic.id(), partition);
-                    if (slot != PartitionTable.NO_SLOT) {
-                        visitor.visitSlot(pin, partition, slot);
+                    int ordinal = partitions.findOrdinal(topic.id(), partition);
+                    if (ordinal != PartitionTable.NO_ORDINAL) {
+                        visitor.visitOrdinal(pin, partition, ordinal);
                     }
                 }
             }
@@ -77,17 +79,17 @@ record RetentionPolicy(ShardInfo shard, List<TopicInfo> topics, List<RetentionPi
     }
 
     /**
-     * By slot, how long an expired record waits before it is erased. Most segments expire whole in that time, which
+     * By ordinal, how long an expired record waits before it is erased. Most segments expire whole in that time, which
      * saves the rewrite.
      */
     long[] findEraseDelaysMs(PartitionTable partitions) {
-        long[] delaysMs = new long[partitions.getSlotCount()];
+        long[] delaysMs = new long[partitions.getOrdinalCount()];
         Arrays.fill(delaysMs, MIN_ERASE_DELAY_MS);
         for (TopicInfo topic : topics) {
             long delayMs =
                     getSizeLimitBytes(topic) == Long.MAX_VALUE ? topic.retentionMs() / MIN_SEGMENTS_PER_LIMIT : 0;
-            for (int slot : findSlots(topic, partitions)) {
-                delaysMs[slot] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
+            for (int ordinal : findOrdinals(topic, partitions)) {
+                delaysMs[ordinal] = Math.max(MIN_ERASE_DELAY_MS, Math.min(MAX_ERASE_DELAY_MS, delayMs));
             }
         }
         return delaysMs;

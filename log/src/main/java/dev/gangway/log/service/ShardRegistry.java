@@ -237,7 +237,7 @@ final class ShardRegistry implements PeerHandler.Node {
             IntStream.range(0, topic.partitionCount())
                     .filter(partition -> topic.findShardId(partition) == shardId)
                     .forEach(partition -> endOffsets.put(
-                            partition, partitions.getNextOffset(partitions.findSlot(topic.id(), partition))));
+                            partition, partitions.getNextOffset(partitions.findOrdinal(topic.id(), partition))));
         }
         LogPosition end = new LogPosition(
                 store.getState().getTerms().findLastTerm(), store.getLog().getEndPosition());

@@ -15,9 +15,9 @@ class IndexEncoderTest {
         int[] batchCounts = {20_000, 0, 1, 4_095, 4_096, 3};
         Simulator simulator = new Simulator(1);
         SegmentIndex segment = new SegmentIndex(0, 0, new PartitionBounds());
-        for (int slot = 0; slot < batchCounts.length; slot++) {
-            for (int offset = 0; offset < batchCounts[slot]; offset++) {
-                segment.addBatch(new StoredBatch(slot, 100L * offset, 100, offset, offset + 1, offset));
+        for (int ordinal = 0; ordinal < batchCounts.length; ordinal++) {
+            for (int offset = 0; offset < batchCounts[ordinal]; offset++) {
+                segment.addBatch(new StoredBatch(ordinal, 100L * offset, 100, offset, offset + 1, offset));
             }
         }
         List<ByteBuf> files = new ArrayList<>();
@@ -27,10 +27,11 @@ class IndexEncoderTest {
         assertThat(files).isEmpty();
         simulator.runUntil(() -> !files.isEmpty(), Duration.ofSeconds(1));
         ByteBuf file = files.get(0).skipBytes(files.get(0).getInt(0));
-        for (int slot = 0; slot < batchCounts.length; slot++) {
-            if (batchCounts[slot] > 0) {
-                assertThat(BatchRun.readFrom(file, slot, batchCounts[slot]).fields())
-                        .isEqualTo(segment.getRun(slot).copyRun().fields());
+        for (int ordinal = 0; ordinal < batchCounts.length; ordinal++) {
+            if (batchCounts[ordinal] > 0) {
+                assertThat(BatchRun.readFrom(file, ordinal, batchCounts[ordinal])
+                                .fields())
+                        .isEqualTo(segment.getRun(ordinal).copyRun().fields());
             }
         }
         assertThat(file.readableBytes()).isZero();

@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ProducerTableTest {
-    private static final int SLOT_COUNT = 8;
+    private static final int ORDINAL_COUNT = 8;
     private static final int BATCH_COUNT = 5;
 
     private final ProducerTable table = new ProducerTable();
@@ -22,8 +22,8 @@ class ProducerTableTest {
     private void runProducer(long producerId, long timeMs) {
         for (int sequence = 0; sequence < BATCH_COUNT; sequence++) {
             ByteBuf batch = createBatch(producerId, sequence);
-            for (int slot = 0; slot < SLOT_COUNT; slot++) {
-                table.addBatch(new StoredBatch(slot, 0, 100, sequence, sequence + 1, timeMs), batch, 0);
+            for (int ordinal = 0; ordinal < ORDINAL_COUNT; ordinal++) {
+                table.addBatch(new StoredBatch(ordinal, 0, 100, sequence, sequence + 1, timeMs), batch, 0);
             }
         }
     }

@@ -16,7 +16,7 @@ public enum JobState {
     CANCELED;
 
     /** Whether the job has an attempt with tasks. */
-    public boolean holdsSlots() {
+    public boolean occupiesSlots() {
         return this == RUNNING || this == RECOVERING;
     }
 

@@ -28,10 +28,10 @@ public record ShardDeletions(IdRanges shardIds, List<RetiredReplica> retiredRepl
 
     /** Retires the holders that {@code next} drops, and reinstates those that it adds. */
     public ShardDeletions applyPlacement(ShardInfo previous, ShardInfo next) {
-        List<String> holders = next.listHolders();
+        List<String> holders = next.listReplicaNodes();
         Stream<RetiredReplica> candidates = Stream.concat(
                 retiredReplicas.stream(),
-                previous.listHolders().stream().map(nodeId -> new RetiredReplica(next.id(), nodeId)));
+                previous.listReplicaNodes().stream().map(nodeId -> new RetiredReplica(next.id(), nodeId)));
         return new ShardDeletions(
                 shardIds,
                 candidates

@@ -92,7 +92,7 @@ public record ShardInfo(
     }
 
     /** The log nodes that store a copy: the voters, then the learners. */
-    public List<String> listHolders() {
+    public List<String> listReplicaNodes() {
         return Stream.concat(replicas.stream(), learners.stream()).toList();
     }
 

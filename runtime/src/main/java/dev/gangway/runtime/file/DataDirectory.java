@@ -35,7 +35,7 @@ final class DataDirectory {
     private final Path root;
     private final ByteBufAllocator allocator;
     private final FileChannel lock;
-    private final Trash trash;
+    private final DeletionQueue deletions;
     private final FileHandleCache handles = new FileHandleCache(MAX_OPEN_FILES);
 
     /** Directories whose own entry, and whose ancestors' entries, are known to be durable, by {@link #toPrefix}. */
@@ -52,7 +52,7 @@ final class DataDirectory {
         PrivateFiles.createDirectories(root);
         lock = acquireLock(root);
         PrivateFiles.restrictDirectory(root);
-        trash = new Trash(root.resolve(TRASH_DIRECTORY));
+        deletions = new DeletionQueue(root.resolve(TRASH_DIRECTORY));
     }
 
     Path resolvePath(String path) {
@@ -128,7 +128,7 @@ final class DataDirectory {
     }
 
     void replaceFile(Path file, ByteBuf data) throws IOException {
-        Path temporaryFile = trash.createUniquePath();
+        Path temporaryFile = deletions.createUniquePath();
         try {
             try (FileChannel channel = PrivateFiles.openFile(temporaryFile, WRITE, CREATE_NEW)) {
                 writeFully(channel, data);
@@ -137,7 +137,7 @@ final class DataDirectory {
             PrivateFiles.createDirectories(getParent(file));
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            trash.unlinkLater(temporaryFile);
+            deletions.unlinkLater(temporaryFile);
             throw e;
         }
         invalidatePath(file);
@@ -157,7 +157,7 @@ final class DataDirectory {
         if (path.equals(root)) {
             throw new IOException("cannot delete the data directory " + root);
         }
-        Path trashPath = Files.notExists(path) ? null : trash.moveIn(path);
+        Path deletionPath = Files.notExists(path) ? null : deletions.moveIn(path);
         try {
             invalidatePath(path);
             // Also for a missing path, whose removal by an earlier process may not be durable yet.
@@ -165,14 +165,14 @@ final class DataDirectory {
                 FileSync.syncPath(getParent(path));
             }
         } finally {
-            if (trashPath != null) {
-                trash.unlinkLater(trashPath);
+            if (deletionPath != null) {
+                deletions.unlinkLater(deletionPath);
             }
         }
     }
 
     void close() throws IOException, InterruptedException {
-        trash.close();
+        deletions.close();
         handles.invalidateHandles(root);
         lock.close();
     }

@@ -19,6 +19,6 @@ record FrameLimits(int maxFrameBytes, @Nullable ConnectionBudget partialFrames) 
 
     /** Returns the receiver of the size of one connection's incomplete frame. */
     LongConsumer openAccount(Runnable closeAction) {
-        return partialFrames == null ? byteCount -> {} : partialFrames.openAccount(closeAction)::setHeldBytes;
+        return partialFrames == null ? byteCount -> {} : partialFrames.openAccount(closeAction)::setBufferedBytes;
     }
 }

@@ -147,9 +147,9 @@ class NettyRuntimeTest {
         Address address = listenForClients(server);
         List<Socket> sockets = new ArrayList<>();
         try {
-            for (long heldBytes = 0;
-                    heldBytes <= Network.MAX_PARTIAL_CLIENT_BYTES;
-                    heldBytes += Network.MAX_CLIENT_FRAME_BYTES) {
+            for (long bufferedBytes = 0;
+                    bufferedBytes <= Network.MAX_PARTIAL_CLIENT_BYTES;
+                    bufferedBytes += Network.MAX_CLIENT_FRAME_BYTES) {
                 assertThat(server.closed).isNotDone();
                 Socket socket = new Socket(address.host(), address.port());
                 sockets.add(socket);

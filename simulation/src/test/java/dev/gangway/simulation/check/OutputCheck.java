@@ -49,7 +49,7 @@ public final class OutputCheck {
     public void checkOutput(JobStatus status, VisibilityCheck visibility, @Nullable Long gapEndMs) {
         checkRecount();
         if (!job.source().isBackfill()) {
-            checkPunctualRecords();
+            checkOnTimeRecords();
         }
         visibility.checkTopic(
                 history,
@@ -87,12 +87,12 @@ public final class OutputCheck {
         require(result.canonicalCount() > 0, "job=%s had no input", spec.name());
     }
 
-    private void checkPunctualRecords() {
+    private void checkOnTimeRecords() {
         for (LogRecord row : history.listRecords(job.exceptionsTopic())) {
             JsonNode exception = RowTimes.parseException(row);
             require(
                     namesFields(row)
-                            || !history.isPunctual(
+                            || !history.isOnTime(
                                     job.source().topic(),
                                     exception.path("partition").asInt(),
                                     exception.path("offset").asLong()),

@@ -121,7 +121,7 @@ public final class StatusMonitor {
             // Two copies follow an update of min_parallelism one at a time.
             int minParallelism = job.copies().size() > 1 ? 1 : job.minParallelism();
             require(
-                    copy.state().holdsSlots() ? copy.parallelism() >= minParallelism : copy.parallelism() == 0,
+                    copy.state().occupiesSlots() ? copy.parallelism() >= minParallelism : copy.parallelism() == 0,
                     "the group's size contradicts the state: %s",
                     job);
         }

@@ -33,7 +33,7 @@ public final class EventSource {
     private boolean writesPayments;
 
     /** A record value. If it is {@code punctual}, only a failure can make it late. */
-    public record Value(byte @Nullable [] bytes, boolean punctual) {}
+    public record Value(byte @Nullable [] bytes, boolean onTime) {}
 
     private record Event(String id, long cardId, long merchantId, long timeMs) {
         /** Some amounts are no number. */

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 /** Every record that a client has had acknowledged or has read. An offset never gets a second, different record. */
 public final class History {
     private final Map<String, Map<Integer, NavigableMap<Long, LogRecord>>> recordsByTopic = new TreeMap<>();
-    private final Set<Location> punctualLocations = new HashSet<>();
+    private final Set<Location> onTimeLocations = new HashSet<>();
 
     private final List<Send> fleetSends = new ArrayList<>();
     private int fleetProducerCount;
@@ -41,13 +41,13 @@ public final class History {
         other.getTopics().forEach(topic -> other.listRecords(topic).forEach(this::addRecord));
     }
 
-    void markPunctual(LogRecord record) {
-        punctualLocations.add(new Location(record.topic(), record.partition(), record.offset()));
+    void markOnTime(LogRecord record) {
+        onTimeLocations.add(new Location(record.topic(), record.partition(), record.offset()));
     }
 
     /** Whether a producer that is never idle created the record on time. */
-    public boolean isPunctual(String topic, int partition, long offset) {
-        return punctualLocations.contains(new Location(topic, partition, offset));
+    public boolean isOnTime(String topic, int partition, long offset) {
+        return onTimeLocations.contains(new Location(topic, partition, offset));
     }
 
     void addFleetProducer() {

@@ -166,8 +166,8 @@ public final class PartitionWriter {
             LogRecord record =
                     new LogRecord(topic.name(), partition, offset++, result.appendTimeMs(), null, value.bytes());
             history.addRecord(record);
-            if (value.punctual()) {
-                history.markPunctual(record);
+            if (value.onTime()) {
+                history.markOnTime(record);
             }
         }
     }

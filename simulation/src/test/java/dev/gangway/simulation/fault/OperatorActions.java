@@ -148,7 +148,7 @@ public final class OperatorActions {
     /** Whether an update, or a job that took its slots, keeps a stopped job from running on the complete cluster. */
     private boolean isTooLarge(JobStatus job, StatusMonitor.Status status) {
         int minimumSlots = job.minParallelism() * (job.stages().size() + 1);
-        return !job.state().holdsSlots()
+        return !job.state().occupiesSlots()
                 && !job.state().hasEnded()
                 && status.cluster().totalSlots() == scenario.cluster().countSlots()
                 && status.cluster().freeSlots() < minimumSlots;

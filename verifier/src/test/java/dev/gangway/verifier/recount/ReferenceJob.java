@@ -152,19 +152,19 @@ public final class ReferenceJob {
 
     /** Compares the rows of {@code window} with those that the canonical copies would give if none were late. */
     public RecountResult.PlainDifference compareWithPlainRecount(Job.Window window) {
-        List<Event> punctualCopies = canonicalCopies.stream()
+        List<Event> onTimeCopies = canonicalCopies.stream()
                 .map(copy -> new Event(copy.id(), copy.card(), copy.eventTimeMs(), Recount.START_MS, copy.record()))
                 .toList();
         List<Row> actualRows = countWindows(window, canonicalCopies);
         long changedCount = actualRows.stream()
                 .filter(row -> window.sizesMs().stream()
-                        .anyMatch(sizeMs -> findCounted(
-                                                canonicalCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
-                                        .size()
-                                != findCounted(punctualCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
-                                        .size()))
+                        .anyMatch(sizeMs ->
+                                findCounted(canonicalCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
+                                                .size()
+                                        != findCounted(onTimeCopies, Integer.parseInt(row.key()), row.timeMs(), sizeMs)
+                                                .size()))
                 .count();
-        long missingCount = countWindows(window, punctualCopies).stream()
+        long missingCount = countWindows(window, onTimeCopies).stream()
                 .filter(plain -> actualRows.stream()
                         .noneMatch(row -> row.key().equals(plain.key()) && row.timeMs() == plain.timeMs()))
                 .count();

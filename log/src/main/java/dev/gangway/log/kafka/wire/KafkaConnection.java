@@ -134,7 +134,7 @@ final class KafkaConnection implements Connection.Listener {
         }
         processing = false;
         // The log has copied the batches of a running produce request, and bounds them itself.
-        requestAccount.setHeldBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
+        requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responses.updateUnsentBytes(this);
         if (!closed) {
             connection.setReadEnabled(waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS);

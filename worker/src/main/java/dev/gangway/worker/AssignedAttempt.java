@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The control loop's record of a job's attempt on this worker, with the reports that a new session must repeat. */
-final class HeldAttempt {
+final class AssignedAttempt {
     private final long jobId;
     private final long attempt;
     private final List<NodeMessage> unsettledReports = new ArrayList<>();
 
-    HeldAttempt(long jobId, long attempt) {
+    AssignedAttempt(long jobId, long attempt) {
         this.jobId = jobId;
         this.attempt = attempt;
     }

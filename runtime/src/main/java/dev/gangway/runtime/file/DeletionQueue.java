@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * A directory of files that are deleted but still occupy space. Unlinking a large file is slow and a rename is not, so
  * a deletion renames, and a separate thread unlinks. A crash never leaves a directory half deleted under its own name.
  */
-final class Trash {
-    private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
+final class DeletionQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(DeletionQueue.class);
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
     private final Path directory;
@@ -28,7 +28,7 @@ final class Trash {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("disk-delete", true));
 
     /** Starts to unlink what an earlier process left in {@code directory}. */
-    Trash(Path directory) throws IOException {
+    DeletionQueue(Path directory) throws IOException {
         this.directory = directory;
         PrivateFiles.createDirectories(directory);
         try (Stream<Path> entries = Files.list(directory)) {
