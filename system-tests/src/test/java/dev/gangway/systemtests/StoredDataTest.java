@@ -52,7 +52,12 @@ class StoredDataTest {
      * version 3, event 2 is on time only because of the stored sparse flags and the {@code PRODUCER_PAUSED} event.
      */
     @ParameterizedTest
-    @CsvSource({"stored-data-v1.tar.gz, 1", "stored-data-v2.tar.gz, 1", "stored-data-v3.tar.gz, 0"})
+    @CsvSource({
+        "stored-data-v1.tar.gz, 1",
+        "stored-data-v2.tar.gz, 1",
+        "stored-data-v3.tar.gz, 0",
+        "stored-data-v4.tar.gz, 0"
+    })
     void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName, int expectedLateCount) throws Exception {
         cluster.stopCluster();
         TestCluster.deleteDirectory(cluster.getDirectory().resolve("data"));
