@@ -36,7 +36,7 @@ clients waited 30 s on the old connections: 360 and 991 late records. A silence 
 
 **A restart of all nodes erased a silence.** Of simulation seeds 20001 to 24000, eight had records that were 30 s late after a power loss of the cluster. In three, a host stayed off:
 the restarted leaders dated its silence from their own start, after the waiting records. A silence now takes over the start of a `reconnect` hold, at the price that partitions which recur
-within `reconnect_timeout` keep the watermark stopped. In five, the node returned on another host, so nothing looked silent. Nodes now ping the addresses that have left the topology, the stored one included.
+within `reconnect_timeout` keep the watermark stopped. In five, the node returned on another host, so nothing looked silent. Nodes now ping the addresses that have left the topology, the stored one included. The coordinator tells a relocated node its previous address, which no other node may have known.
 A refusal ends that at once, so a kill costs nothing. Treating every restart as a silence was rejected, since it would stall a clean restart for 75 s.
 
 **Removing the pause events.** Producers with few records per partition need the leader's help to be awaited without latency. A flag on each batch, "no such producer has paused since the

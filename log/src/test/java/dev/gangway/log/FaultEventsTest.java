@@ -229,6 +229,22 @@ class FaultEventsTest {
     }
 
     @Test
+    void hostThatOnlyTheCoordinatorKnewIsSilent() {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.startNode("log2", "first-replacement");
+        cluster.runForMs(100);
+        cluster.getHost("first-replacement").cutPower();
+        cluster.startNode("log2", "second-replacement");
+        cluster.runForMs(100);
+        cluster.getHost("log0").restartProcess();
+        cluster.getHost("log1").restartProcess();
+        cluster.awaitHealthy();
+        cluster.getCoordinator().appointLeader(1, "log0");
+
+        assertThat(getLast(pollReports(3_000)).ongoing()).containsExactly(SILENT_NODE);
+    }
+
+    @Test
     void restartWithAnOutdatedTopologyIsNoSilence() {
         cluster.getHost("log1").killProcess();
         cluster.getHost("log2").killProcess();

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
 import dev.gangway.coordinator.metadata.WorkerRecord;
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,6 +51,9 @@ public final class NodeRegistry {
         } else if (session instanceof LogSession logSession) {
             NodeMessage.RegisterLogNode node = logSession.getRegistration();
             LogNodeRecord previous = metadata.findLogNode(nodeId);
+            if (previous != null && !previous.info().address().equals(node.address())) {
+                session.sendMessage(new CoordinatorMessage.Relocated(previous.info()));
+            }
             int brokerId = previous == null
                     ? metadata.getNextBrokerId()
                     : previous.info().brokerId();

@@ -75,9 +75,14 @@ public final class FaultDetector {
     /** {@code storedTopology} is null for a new data directory. */
     public void start(@Nullable LogTopology storedTopology) {
         if (storedTopology != null) {
-            formerAddresses.restoreTopology(storedTopology);
+            formerAddresses.addStoredNodes(storedTopology.nodes());
         }
         pauses.runProbe();
+    }
+
+    /** {@code previous} is this node as the coordinators had stored it. */
+    public void recordRelocation(LogNodeInfo previous) {
+        formerAddresses.addStoredNodes(List.of(previous));
     }
 
     /** {@code listener} runs when this node has returned from a network partition. */

@@ -1,7 +1,6 @@
 package dev.gangway.log.replication;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
-import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.runtime.Address;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ public final class FormerAddresses {
     private final List<Probe> probes = new ArrayList<>();
 
     private List<LogNodeInfo> previousNodes = List.of();
-    private boolean previousNodesStored;
+    private final List<LogNodeInfo> storedNodes = new ArrayList<>();
 
     private final class Probe implements PeerConnection.Listener {
         final Address address;
@@ -57,10 +56,9 @@ public final class FormerAddresses {
         this.maxSilenceMs = maxSilenceMs;
     }
 
-    /** Precedes the first {@link #updateTopology}, so that a change during this node's downtime is found too. */
-    public void restoreTopology(LogTopology storedTopology) {
-        previousNodes = storedTopology.nodes();
-        previousNodesStored = true;
+    /** The next {@link #updateTopology} checks {@code nodes} too, so that it finds a change during this node's downtime. */
+    public void addStoredNodes(List<LogNodeInfo> nodes) {
+        storedNodes.addAll(nodes);
     }
 
     /** {@code isStateKnown} tells by node id whether the previous address is already known to be closed or silent. */
@@ -71,14 +69,17 @@ public final class FormerAddresses {
         removeProbes(probe -> isCurrent.test(probe.address));
         for (LogNodeInfo previous : previousNodes) {
             if (!isCurrent.test(previous.address()) && !isStateKnown.test(previous.id())) {
-                probes.add(new Probe(previous, previousNodesStored));
+                probes.add(new Probe(previous, false));
             }
         }
+        storedNodes.stream()
+                .filter(stored -> !isCurrent.test(stored.address()))
+                .forEach(stored -> probes.add(new Probe(stored, true)));
         previousNodes = nodes;
-        previousNodesStored = false;
+        storedNodes.clear();
     }
 
-    /** Forgets the addresses that only the stored topology had. */
+    /** Forgets the addresses from {@link #addStoredNodes}. */
     public void removeStoredAddresses() {
         removeProbes(probe -> probe.stored);
     }

@@ -122,6 +122,8 @@ public final class LogService implements CoordinatorSession.Listener {
     public void onMessage(CoordinatorMessage message) {
         if (message instanceof CoordinatorMessage.LogAssignment assignment) {
             applyAssignment(assignment);
+        } else if (message instanceof CoordinatorMessage.Relocated relocation) {
+            services.faults().recordRelocation(relocation.previous());
         } else if (message instanceof CoordinatorMessage.Reply reply) {
             coordinatorRequests.completeRequest(reply);
         } else if (message instanceof CoordinatorMessage.Refused refusal && refusal.replaced()) {

@@ -2,6 +2,7 @@ package dev.gangway.protocol.control;
 
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.JobFence;
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.MetadataPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -30,7 +31,8 @@ public sealed interface CoordinatorMessage {
                     AdvancePreload.class,
                     Reply.class,
                     Refused.class,
-                    Schemas.class));
+                    Schemas.class,
+                    Relocated.class));
 
     /** Ends the session. */
     record NotLeader(@Nullable Address leaderAddress) implements CoordinatorMessage {}
@@ -76,6 +78,9 @@ public sealed interface CoordinatorMessage {
             this(topology, fences, pins, positions, MetadataPosition.INITIAL, ByteBuffer.allocate(0));
         }
     }
+
+    /** To a log node that has registered at another address than {@code previous}, which its peers may never have known. */
+    record Relocated(LogNodeInfo previous) implements CoordinatorMessage {}
 
     /**
      * Phase one of a deployment. Ends the job's older attempt on this worker, and keeps the state that is still owned.
