@@ -117,3 +117,10 @@ The standard load at 20,000 events/s, on one host and once per fault (three time
 pause or a partition. A leader that stayed silent stalled the fleet for 75.0 to 76.2 s.
 
 **Open:** on an overloaded host, 200 cold Java clients took up to 2.8 s for their first records, which is beyond the cold start's wait.
+
+## Last runs, at `687b39eb`
+
+The standard load was exact in two more runs of each of eleven faults. It stalled for at most 0.5 s after a kill, and 1.6 s after a pause. The fleet, at 3,000 events/s with the default `max_out_of_orderness`, had only
+`silent_node` exceptions in three permanent partitions. Of four rolling restarts, one had 59 unexplained late records, beside 1,040 that the load sent late.
+
+Of at least 5,300 new simulation seeds, five fail: 31654, 32030, 32799 and 34423 with late records, and 33788 with rows missing in an added stage. An event time that is ahead of its producer's others can still end that producer's hold.
