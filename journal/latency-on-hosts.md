@@ -46,7 +46,7 @@ One log node led only job shards, and was stopped for 100 ms of every second in 
 
 - **Changes of leader.** Each return of input shards to their preferred leader gave one second with a P99 of 400 to 530. A cold start at the full rate, or a backlog, stalls several leaders at once, and their exclusion
   causes two such changes each. The stall timeout is now longer while another log node is excluded; that was not measured by itself. Leader hints in Produce responses, which would save the clients' backoff, were not tried.
-- **The recount.** Each of its ten hosts reads the whole input. They fell 40 to 100 s behind and then read from the disks, and each second's P99 was 250 to 900. Both such runs were abandoned.
+- **The recount.** Each of its ten hosts reads the whole input. They fell 40 to 100 s behind and then read from the disks, and each second's P99 was 200 to 900. Both such runs were abandoned.
 - **The load generator.** On a cold host it fell up to 4 s behind, and handed 3M records over late.
 
 **The same traffic without the engine** was not measured. A program with blocking sockets and a thread for each had a P50 of 248 ms for both rounds, ten times the engine's, so it measured itself.
@@ -55,4 +55,4 @@ One log node led only job shards, and was stopped for 100 ms of every second in 
 
 - Overload: with 1.6M events/s into one loop, the card rows trail by 46 s instead of 24 s. By reading, a lagging key group gets little work while input waits, and then reads its changelog back. The slow end of a backlog on 150 hosts may have the same cause.
 - A backlog of a consumer, such as the recount's, still delays live rows.
-- A log node is excluded after 1.5 s at 25 ms. In one run, that caused five departures of leaders and three returns, and most of the seconds above 400 ms. A longer period was not measured.
+- A log node is excluded after 1.5 s at 25 ms. In one run, that caused five departures of leaders and four returns, and most of the seconds above 400 ms. A longer period was not measured.
