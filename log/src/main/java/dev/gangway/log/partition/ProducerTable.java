@@ -3,10 +3,8 @@ package dev.gangway.log.partition;
 import dev.gangway.protocol.log.RecordBatches;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -94,16 +92,6 @@ public final class ProducerTable {
                 buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
                 baseSequence,
                 getNextSequence(buffer, index));
-    }
-
-    /** Returns the last append time of the {@code maxCount} producers that appended last, newest first. */
-    public Map<Long, Long> findLastAppendTimes(int maxCount) {
-        Map<Long, Long> timesMs = new LinkedHashMap<>();
-        List<Producer> oldestFirst = new ArrayList<>(producers.values());
-        for (int index = oldestFirst.size() - 1; index >= 0 && timesMs.size() < maxCount; index--) {
-            timesMs.put(oldestFirst.get(index).id, oldestFirst.get(index).lastAppendTimeMs);
-        }
-        return timesMs;
     }
 
     /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */

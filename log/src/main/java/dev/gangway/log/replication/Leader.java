@@ -353,10 +353,6 @@ public final class Leader {
         return log.getEndPosition() - Math.min(commitPosition, log.getSyncedPosition()) < MAX_UNCOMMITTED_BYTES;
     }
 
-    public boolean hasUncommittedEntries() {
-        return commitPosition < store.getLog().getEndPosition();
-    }
-
     /** How long the election, or the oldest uncommitted entry, has waited. */
     public long getStalledMs() {
         if (!isElected()) {
