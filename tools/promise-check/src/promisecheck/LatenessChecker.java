@@ -1,5 +1,6 @@
 package promisecheck;
 
+import dev.gangway.verifier.lateness.ClientStallIndex;
 import dev.gangway.verifier.lateness.LateCause;
 import dev.gangway.verifier.lateness.LateRecordClassifier;
 import dev.gangway.verifier.lateness.Outage;
@@ -20,7 +21,8 @@ import promisecheck.FaultInjector.Interval;
  *
  * @param upgradeTime an earlier release, which protects only steady producers, appended the records before this time
  */
-record LatenessChecker(Workload workload, List<Interval> faults, long upgradeTime, Report report) {
+record LatenessChecker(
+        Workload workload, List<Interval> faults, ClientStallIndex clientStalls, long upgradeTime, Report report) {
     private static final long ACTIVE_GAP_MS = 50;
     private static final long ACTIVE_DURATION_MS = 1_000;
 
@@ -55,13 +57,13 @@ record LatenessChecker(Workload workload, List<Interval> faults, long upgradeTim
         for (ClassifiedRecord record : records) {
             SentRecord sent = record.sent();
             if (sent.isOnSchedule && sent.appendTime - record.getEventTime() > workload.outOfOrdernessMs()) {
-                Send send = Send.createContinuousSend(
+                Send send = clientStalls.applyStalls(Send.createContinuousSend(
                         sent.partition,
                         sent.offset,
                         sent.producerIndex,
                         record.getEventTime(),
                         sent.readyTime,
-                        sent.appendTime);
+                        sent.appendTime));
                 sends.add(send);
                 if (record.reason() != null && sent.appendTime >= upgradeTime) {
                     lateSends.add(send);

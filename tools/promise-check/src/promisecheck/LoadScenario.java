@@ -1,11 +1,16 @@
 package promisecheck;
 
+import dev.gangway.verifier.lateness.ClientMonitor;
+import dev.gangway.verifier.lateness.ClientStall;
+import dev.gangway.verifier.lateness.ClientStallIndex;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.TopicPartition;
 import promisecheck.Classifier.ClassifiedRecord;
 import promisecheck.FaultInjector.Action;
@@ -50,7 +55,11 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
         var uncommittedConsumer = new RecordingConsumer(servers, allTopics, "read_uncommitted", report);
         var sampler = new WatermarkSampler(cluster, servers, workload.listOutputTopics());
 
-        List<SentRecord> sent = runProducers(servers, injector, random, report);
+        Queue<ClientStall> stalls = new ConcurrentLinkedQueue<>();
+        List<SentRecord> sent;
+        try (ClientMonitor monitor = new ClientMonitor(stalls::add)) {
+            sent = runProducers(servers, injector, monitor, random, report);
+        }
         long lastWindowEnd = System.currentTimeMillis() + Workload.CLOCK_SKEW_MS + workload.getLargestSizeMs();
         cluster.awaitWatermark(Workload.JOB_NAME, lastWindowEnd);
         Map<TopicPartition, List<Row>> output = committedConsumer.finishReading();
@@ -72,7 +81,8 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                 .classifyRecords(input, resultChecker.listRows(Workload.EXCEPTION_TOPIC)).stream()
                         .flatMap(List::stream)
                         .toList();
-        new LatenessChecker(workload, injector.getIntervals(), upgradeTime, report).checkLateness(records);
+        new LatenessChecker(workload, injector.getIntervals(), new ClientStallIndex(stalls), upgradeTime, report)
+                .checkLateness(records);
         resultChecker.checkResults(records);
         if (report.hasViolations()) {
             Files.write(cluster.directory.resolve("input-records.txt"), (Iterable<String>)
@@ -90,12 +100,14 @@ record LoadScenario(Cluster.Shape shape, Workload workload, int producerPauseCou
                 .orElse(0);
     }
 
-    private List<SentRecord> runProducers(String servers, FaultInjector injector, Random random, Report report)
+    private List<SentRecord> runProducers(
+            String servers, FaultInjector injector, ClientMonitor monitor, Random random, Report report)
             throws Exception {
         List<RecordingProducer> producers = new ArrayList<>();
         long firstSeed = random.nextLong();
         for (int index = 0; index < workload.traffic().producerCount(); index++) {
-            producers.add(new RecordingProducer(servers, workload, index, firstSeed + index * 0x9E3779B97FL, report));
+            long seed = firstSeed + index * 0x9E3779B97FL;
+            producers.add(new RecordingProducer(servers, workload, index, seed, monitor, report));
         }
         producers.forEach(Thread::start);
         try {

@@ -1,27 +1,26 @@
 package promisecheck;
 
+import dev.gangway.verifier.lateness.ClientMonitor;
+import dev.gangway.verifier.lateness.MonitoredProducer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A stock producer on an open-loop schedule. It records every send and acknowledgement. */
 final class RecordingProducer extends Thread {
     private static final List<String> COMPRESSION_TYPES = List.of("none", "gzip", "snappy", "lz4", "zstd");
     private static final int DISORDER_MS = 20;
-    private static final long MIN_BLOCKED_MS = 5;
 
     private final Workload workload;
     private final Codec codec;
     private final int producerIndex;
     private final Random random;
     private final Report report;
-    private final KafkaProducer<byte[], byte[]> producer;
+    private final MonitoredProducer producer;
     private final List<SentRecord> records = new ArrayList<>();
     /** The time for which the producer has blocked this thread since it was last on schedule. */
     private long blockedMs;
@@ -29,7 +28,13 @@ final class RecordingProducer extends Thread {
     private volatile long pauseEndTime;
     private volatile long endTime = Long.MAX_VALUE;
 
-    RecordingProducer(String bootstrapServers, Workload workload, int producerIndex, long seed, Report report) {
+    RecordingProducer(
+            String bootstrapServers,
+            Workload workload,
+            int producerIndex,
+            long seed,
+            ClientMonitor monitor,
+            Report report) {
         this.workload = workload;
         this.producerIndex = producerIndex;
         this.report = report;
@@ -45,7 +50,7 @@ final class RecordingProducer extends Thread {
             config.putAll(
                     Map.of("request.timeout.ms", 1000, "retry.backoff.max.ms", 100, "reconnect.backoff.max.ms", 100));
         }
-        producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+        producer = new MonitoredProducer(config, monitor, producerIndex);
         producer.partitionsFor(Workload.INPUT_TOPIC);
         setDaemon(true);
     }
@@ -128,7 +133,6 @@ final class RecordingProducer extends Thread {
                         report.checkPromise("every send is acknowledged", false, error::toString);
                     }
                 });
-        long callDurationMs = System.currentTimeMillis() - record.sendTime;
-        blockedMs += callDurationMs >= MIN_BLOCKED_MS ? callDurationMs : 0;
+        blockedMs += producer.measureBlockedMs(record.sendTime, System.currentTimeMillis());
     }
 }

@@ -6,14 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The records of a load that were appended long enough after their event time to be late.
  *
- * <p>The file has comma-separated lines in any order: {@code producers,COUNT}; {@code pause,START_MS,END_MS} for each
- * pause of the load's process; and the word "send" with the components of {@link Send}.
+ * <p>The file has comma-separated lines in any order: {@code producers,COUNT}; the word "send" with the
+ * components of {@link Send}; and for each {@link ClientStall} its kind in lowercase, its start, its end and, unless it
+ * is a pause, its producer.
  */
 public record SendRecord(int producerCount, List<Send> sends) {
     /** The time from the application to an idle, healthy log, with the stock clients' linger.ms=5. */
@@ -38,7 +37,7 @@ public record SendRecord(int producerCount, List<Send> sends) {
 
     private static SendRecord readFile(Path file) throws IOException {
         List<Send> sends = new ArrayList<>();
-        TreeMap<Long, Long> pauseEndsByStart = new TreeMap<>();
+        List<ClientStall> stalls = new ArrayList<>();
         int producerCount = 0;
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
@@ -46,22 +45,15 @@ public record SendRecord(int producerCount, List<Send> sends) {
                 try {
                     switch (fields[0]) {
                         case "producers" -> producerCount = Integer.parseInt(fields[1]);
-                        case "pause" -> pauseEndsByStart.put(Long.parseLong(fields[1]), Long.parseLong(fields[2]));
                         case "send" -> sends.add(Send.parseFields(fields));
-                        default -> throw new IllegalArgumentException("unknown line type " + fields[0]);
+                        default -> stalls.add(ClientStall.parseFields(fields));
                     }
                 } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
                     throw new IOException("send record " + file + " has the invalid line '" + line + "'", e);
                 }
             }
         }
-        sends.replaceAll(send -> applyPause(send, pauseEndsByStart));
+        sends.replaceAll(new ClientStallIndex(stalls)::applyStalls);
         return new SendRecord(producerCount, sends);
-    }
-
-    /** A pause of the process also stops the client, so a record that has not left it is ready at the pause's end. */
-    private static Send applyPause(Send send, TreeMap<Long, Long> pauseEndsByStart) {
-        Map.Entry<Long, Long> pause = pauseEndsByStart.floorEntry(send.readyTimeMs() + TRANSIT_MS);
-        return pause != null && pause.getValue() > send.readyTimeMs() ? send.withReadyTime(pause.getValue()) : send;
     }
 }

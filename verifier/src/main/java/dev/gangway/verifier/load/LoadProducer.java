@@ -3,6 +3,7 @@ package dev.gangway.verifier.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.gangway.verifier.format.Hashes;
+import dev.gangway.verifier.lateness.MonitoredProducer;
 import dev.gangway.verifier.load.EventGenerator.Event;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
@@ -10,10 +11,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** One application with a stock Kafka producer. It is open loop: a delay never moves the schedule. */
@@ -24,8 +23,6 @@ final class LoadProducer implements AutoCloseable {
     private static final long MAX_SLEEP_MS = 100;
     /** A restarted application creates its client this long before its first event. */
     private static final long STARTUP_MS = 1000;
-    /** A shorter call of the client did not wait for the log. */
-    private static final long MIN_BLOCKED_MS = 5;
 
     /** A period of sending. Only the client's I/O thread uses {@code firstAcknowledgementsMs}, keyed by partition. */
     private record Activity(long idleSinceMs, long activeSinceMs, Int2LongOpenHashMap firstAcknowledgementsMs) {}
@@ -37,7 +34,7 @@ final class LoadProducer implements AutoCloseable {
     private final SendRecordWriter sendRecord;
     private final EventEncoder encoder;
     private final SendStatistics statistics = new SendStatistics();
-    private @Nullable KafkaProducer<byte[], byte[]> client;
+    private @Nullable MonitoredProducer client;
     /** Only the client's I/O thread uses it while the client is open. */
     private SendBuffer delayedSends;
 
@@ -107,7 +104,7 @@ final class LoadProducer implements AutoCloseable {
         } catch (KafkaException e) {
             statistics.recordFailure(e);
         }
-        addBlockedTime(System.currentTimeMillis() - callMs);
+        blockedMs += System.currentTimeMillis() - callMs;
     }
 
     private void sendEvents(EventGenerator generator, int firstSequence, int stride, BooleanSupplier isStopped) {
@@ -128,12 +125,8 @@ final class LoadProducer implements AutoCloseable {
             sendEvent(generator, sequence, sendTimeMs, nowMs, activity);
             lastSendMs = nowMs;
             nowMs = System.currentTimeMillis();
-            addBlockedTime(nowMs - lastSendMs);
+            blockedMs += getOrCreateClient().measureBlockedMs(lastSendMs, nowMs);
         }
-    }
-
-    private void addBlockedTime(long callDurationMs) {
-        blockedMs += callDurationMs >= MIN_BLOCKED_MS ? callDurationMs : 0;
     }
 
     private void sendEvent(EventGenerator generator, long sequence, long sendTimeMs, long nowMs, Activity activity) {
@@ -190,9 +183,9 @@ final class LoadProducer implements AutoCloseable {
         return false;
     }
 
-    private KafkaProducer<byte[], byte[]> getOrCreateClient() {
+    private MonitoredProducer getOrCreateClient() {
         if (client == null) {
-            client = new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+            client = new MonitoredProducer(properties, sendRecord.getMonitor(), producerIndex);
         }
         return client;
     }

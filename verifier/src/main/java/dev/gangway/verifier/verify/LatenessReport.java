@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -27,8 +28,13 @@ record LatenessReport(Map<LateCause, Long> counts, List<String> examples) {
 
     private record Location(int partition, long offset) {}
 
+    /** {@code listener} gets each late record that is in {@code sendRecord}, with its cause. */
     static LatenessReport attributeRecords(
-            Job job, List<LateRecord> lateRecords, SendRecord sendRecord, List<Outage> outages) {
+            Job job,
+            List<LateRecord> lateRecords,
+            SendRecord sendRecord,
+            List<Outage> outages,
+            BiConsumer<Send, LateCause> listener) {
         Map<LateCause, Long> counts = LateCause.countCauses(List.of());
         Map<Location, Send> sendsByLocation = new HashMap<>();
         Map<Long, Send> originalsById = new HashMap<>();
@@ -70,6 +76,7 @@ record LatenessReport(Map<LateCause, Long> counts, List<String> examples) {
                 .classifySends(lateSends);
         for (int index = 0; index < causes.size(); index++) {
             counts.merge(causes.get(index), 1L, Long::sum);
+            listener.accept(lateSends.get(index), causes.get(index));
             if (causes.get(index) == LateCause.UNEXPLAINED) {
                 addExample(examples, lateSends.get(index).describeDelays());
             }

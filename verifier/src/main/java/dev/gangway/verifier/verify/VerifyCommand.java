@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -97,6 +98,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Option(names = "--outages-file", description = "One outage per line. It is read at the end, if it exists.")
     private @Nullable Path outagesFile;
+
+    @Option(names = "--late-records", description = "Writes each late record's cause and its line of the send record.")
+    private @Nullable Path lateRecordsFile;
 
     @Option(names = "--ready-file", description = "Creates this file once the load can start.")
     private @Nullable Path readyFile;
@@ -182,11 +186,21 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private LatenessReport attributeLateRecords(Job job, RecountResult recount) throws IOException {
         List<Path> sendRecords = recount.lateRecords().isEmpty() ? List.of() : options.listSendRecords();
-        return LatenessReport.attributeRecords(
+        List<String> lines = new ArrayList<>();
+        LatenessReport report = LatenessReport.attributeRecords(
                 job,
                 recount.lateRecords(),
                 SendRecord.readFiles(sendRecords),
-                readLines(outageLines, outagesFile).map(Outage::parseOutage).toList());
+                readLines(outageLines, outagesFile).map(Outage::parseOutage).toList(),
+                (send, cause) -> {
+                    if (lateRecordsFile != null) {
+                        lines.add(cause.name().toLowerCase(Locale.ROOT) + "," + send.formatLine());
+                    }
+                });
+        if (lateRecordsFile != null) {
+            Files.write(lateRecordsFile, lines);
+        }
+        return report;
     }
 
     private static Stream<String> readLines(List<String> optionLines, @Nullable Path file) throws IOException {

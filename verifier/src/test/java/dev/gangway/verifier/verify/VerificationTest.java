@@ -50,7 +50,7 @@ class VerificationTest {
                     .containsEntry(window.outputTopic(), reference.compareWithPlainRecount(window));
         }
         LatenessReport lateness = LatenessReport.attributeRecords(
-                reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of());
+                reference.getJob(), result.lateRecords(), new SendRecord(0, List.of()), List.of(), (send, cause) -> {});
         assertThat(VerifyReport.createReport(result, lateness, 0, null).formatText())
                 .doesNotContain("EXACT")
                 .endsWith("LATE_UNEXPLAINED");
