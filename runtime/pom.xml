@@ -29,5 +29,10 @@
       <groupId>net.java.dev.jna</groupId>
       <artifactId>jna</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.gangway</groupId>
+      <artifactId>gangway-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.cli.cluster.ClusterLayout;
-import dev.gangway.cli.cluster.ClusterSettings;
 import dev.gangway.cli.demo.ExampleJob;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +42,7 @@ class LocalClusterTest {
 
     @Test
     void clusterRunsAJobThroughNodeAndClusterRestarts() throws Exception {
-        int basePort = ClusterLayout.findFreePorts(port -> ClusterSettings.createUntuned(1, 4, 1, 1, port))
-                .basePort();
+        int basePort = TestPorts.getBasePort();
         runSuccessfully(
                 "cluster",
                 "start",

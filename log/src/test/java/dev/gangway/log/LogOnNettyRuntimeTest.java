@@ -13,9 +13,8 @@ import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.netty.NettyRuntime;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,11 +58,7 @@ class LogOnNettyRuntimeTest {
     }
 
     private Environment createEnvironment(String name) throws IOException {
-        if (!addresses.containsKey(name)) {
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                addresses.put(name, new Address("127.0.0.1", socket.getLocalPort()));
-            }
-        }
+        addresses.computeIfAbsent(name, unused -> new Address("127.0.0.1", TestPorts.allocatePort()));
         runtimes.put(name, new NettyRuntime(null, fatalErrors::add));
         return runtimes.get(name).createEnvironment(name, 1);
     }

@@ -10,6 +10,7 @@ import dev.gangway.systemtests.support.KafkaClients;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.MethodOrderer;
@@ -74,7 +75,7 @@ class BackupTest {
             JsonNode copyStatus = Command.runGangway(
                             "cluster start --json",
                             "--dir=" + copy,
-                            "--base-port=" + (TestCluster.findBasePort() + COPY_PORT_OFFSET))
+                            "--base-port=" + (TestPorts.getBasePort() + COPY_PORT_OFFSET))
                     .parseJson();
             KafkaClients copyClients =
                     new KafkaClients(copyStatus.path("bootstrap_servers").asText());

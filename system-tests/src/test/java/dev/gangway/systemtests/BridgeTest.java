@@ -10,6 +10,7 @@ import dev.gangway.systemtests.support.KafkaClients;
 import dev.gangway.systemtests.support.TestCluster;
 import dev.gangway.systemtests.support.TestJob;
 import dev.gangway.systemtests.support.Waiting;
+import dev.gangway.testsupport.TestPorts;
 import dev.gangway.verifier.recount.LogRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ class BridgeTest {
 
     @Test
     void copiesEachRecordOnceAndMakesNoneLate(@TempDir Path directory) throws Exception {
-        try (KafkaBroker broker = new KafkaBroker(directory, TestCluster.findBasePort() + 990)) {
+        try (KafkaBroker broker = new KafkaBroker(directory, TestPorts.getBasePort() + 990)) {
             kafkaConfig = broker.writeClientConfig("secret");
             KafkaClients kafka = broker.getClients();
             // Target partition 0 merges two source partitions, and partition 1 has a source that is mostly idle.

@@ -3,7 +3,7 @@ package dev.gangway.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.Command;
-import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.testsupport.TestPorts;
 import org.junit.jupiter.api.Test;
 
 class ChaosTest {
@@ -16,7 +16,7 @@ class ChaosTest {
                 // seconds.
                 "--max-out-of-orderness-ms=250",
                 "--jvm-option=" + Command.JVM_OPTION,
-                "--base-port=" + TestCluster.findBasePort());
+                "--base-port=" + TestPorts.getBasePort());
 
         assertThat(result.requireExitCode(0).stdout())
                 .contains("whole cluster", "deleted its files")

@@ -8,7 +8,7 @@ import dev.gangway.cli.tls.TestCertificates;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.PortForwarder;
-import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs one node of each role as a container platform does: behind a port mapping, with probes and TLS. */
 class DeploymentTest {
-    private static final int COORDINATOR_PORT = TestCluster.findBasePort();
+    private static final int COORDINATOR_PORT = TestPorts.getBasePort();
     private static final Map<String, Integer> PORTS_BY_ROLE =
             Map.of("coordinator", COORDINATOR_PORT, "log", COORDINATOR_PORT + 10, "worker", COORDINATOR_PORT + 20);
     private static final int KAFKA_PORT = COORDINATOR_PORT + 30;

@@ -3,7 +3,7 @@ package dev.gangway.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.Command;
-import dev.gangway.systemtests.support.TestCluster;
+import dev.gangway.testsupport.TestPorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -17,7 +17,7 @@ class QuickStartTest {
 
     @Test
     void demoVerifiesEveryRow() throws Exception {
-        Command.Result result = Command.runGangway("demo", "--base-port=" + TestCluster.findBasePort());
+        Command.Result result = Command.runGangway("demo", "--base-port=" + TestPorts.getBasePort());
 
         assertThat(result.requireExitCode(0).stdout())
                 .contains("Killed worker-", "deleted its files")
@@ -33,7 +33,7 @@ class QuickStartTest {
                 .map(block -> block.group(1))
                 .collect(Collectors.joining())
                 .replace("/tmp/gangway", directory + "/cluster")
-                .replace("cluster start ", "cluster start --base-port " + TestCluster.findBasePort() + " ");
+                .replace("cluster start ", "cluster start --base-port " + TestPorts.getBasePort() + " ");
         try {
             assertThat(Command.runProgram("bash", "-euo", "pipefail", "-c", script)
                             .requireExitCode(0)

@@ -19,6 +19,7 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three real coordinators with mutual TLS on their consensus and HTTP ports. */
 class CoordinatorTlsTest {
-    private static final int FIRST_PORT = 25_800;
     private static final List<String> NODE_IDS = List.of("coordinator-0", "coordinator-1", "coordinator-2");
 
     @TempDir
@@ -43,9 +43,9 @@ class CoordinatorTlsTest {
 
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    private final Map<String, Address> nodeAddresses = createAddresses(FIRST_PORT);
-    private final Map<String, Address> consensusAddresses = createAddresses(FIRST_PORT + 10);
-    private final Map<String, Address> httpAddresses = createAddresses(FIRST_PORT + 20);
+    private final Map<String, Address> nodeAddresses = allocateAddresses();
+    private final Map<String, Address> consensusAddresses = allocateAddresses();
+    private final Map<String, Address> httpAddresses = allocateAddresses();
 
     @BeforeEach
     void createCertificates() throws IOException {
@@ -116,9 +116,9 @@ class CoordinatorTlsTest {
         return TlsFiles.locateFiles(Path.of("tls"), role).loadCredentials(directory);
     }
 
-    private static Map<String, Address> createAddresses(int firstPort) {
+    private static Map<String, Address> allocateAddresses() {
         return NODE_IDS.stream()
                 .collect(Collectors.toMap(
-                        nodeId -> nodeId, nodeId -> new Address("127.0.0.1", firstPort + NODE_IDS.indexOf(nodeId))));
+                        nodeId -> nodeId, nodeId -> new Address("127.0.0.1", TestPorts.allocatePort())));
     }
 }

@@ -2,7 +2,8 @@ package dev.gangway.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.coordinator.TestPorts;
+import dev.gangway.runtime.Address;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -103,7 +104,7 @@ class ClusterIdentityTest {
     @Test
     void coordinatorMovesOnlyByCommand() throws IOException {
         writeCluster(3);
-        cluster.assignAddress("coordinator-2", TestPorts.allocateAddress());
+        cluster.assignAddress("coordinator-2", new Address("127.0.0.1", TestPorts.allocatePort()));
         cluster.eraseDisk("coordinator-2");
 
         acceptCoordinators();
@@ -112,8 +113,8 @@ class ClusterIdentityTest {
     @Test
     void oneCoordinatorGrowsToThree() throws IOException {
         writeCluster(1);
-        cluster.assignAddress("coordinator-1", TestPorts.allocateAddress());
-        cluster.assignAddress("coordinator-2", TestPorts.allocateAddress());
+        cluster.assignAddress("coordinator-1", new Address("127.0.0.1", TestPorts.allocatePort()));
+        cluster.assignAddress("coordinator-2", new Address("127.0.0.1", TestPorts.allocatePort()));
 
         acceptCoordinators();
 

@@ -2,8 +2,8 @@ package dev.gangway.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
+import dev.gangway.testsupport.TestPorts;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ class RaftRequestFilterTest {
     private static final String OLD_LEADER = "old@1";
     private static final String NEW_LEADER = "new@1";
 
-    private final Address address = TestPorts.allocateAddress();
+    private final Address address = new Address("127.0.0.1", TestPorts.allocatePort());
     private final ExecutorEventLoop loop = new ExecutorEventLoop();
     private final List<ManagedChannel> channels = new ArrayList<>();
     private final CompletableFuture<Void> pauseStart = new CompletableFuture<>();
@@ -56,8 +56,13 @@ class RaftRequestFilterTest {
 
     @BeforeEach
     void pauseAppendOfOldLeader(@TempDir Path directory) throws Exception {
-        Map<String, Address> addresses =
-                Map.of("follower", address, "old", TestPorts.allocateAddress(), "new", TestPorts.allocateAddress());
+        Map<String, Address> addresses = Map.of(
+                "follower",
+                address,
+                "old",
+                new Address("127.0.0.1", TestPorts.allocatePort()),
+                "new",
+                new Address("127.0.0.1", TestPorts.allocatePort()));
         store = new ReplicaDirectory(directory);
         follower = new Incarnation(
                 new ConsensusConfig("follower", addresses, directory, null),

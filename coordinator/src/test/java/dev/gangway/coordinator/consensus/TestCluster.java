@@ -3,8 +3,8 @@ package dev.gangway.coordinator.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory, int replicaCount) {
         this.directory = directory;
         for (int index = 0; index < replicaCount; index++) {
-            addresses.put("coordinator-" + index, TestPorts.allocateAddress());
+            addresses.put("coordinator-" + index, new Address("127.0.0.1", TestPorts.allocatePort()));
         }
     }
 

@@ -3,7 +3,6 @@ package dev.gangway.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.gangway.coordinator.TestPorts;
 import dev.gangway.protocol.admin.AdminClient;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
@@ -12,6 +11,7 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.CoordinatorStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
@@ -29,8 +29,8 @@ class AdminClientTest {
 
     private final FakeCoordinator leader = new FakeCoordinator("coordinator-0", true, null);
     private final FakeCoordinator follower = new FakeCoordinator("coordinator-1", false, null);
-    private final AdminClient client =
-            new AdminClient(List.of(TestPorts.allocateAddress(), follower.address, leader.address));
+    private final AdminClient client = new AdminClient(
+            List.of(new Address("127.0.0.1", TestPorts.allocatePort()), follower.address, leader.address));
 
     @AfterEach
     void stopServers() {
@@ -138,8 +138,7 @@ class AdminClientTest {
 
     @Test
     void coordinatorThatNeverAnswersIsSkipped() throws IOException {
-        try (ServerSocket paused =
-                new ServerSocket(TestPorts.allocateAddress().port(), 8, InetAddress.getLoopbackAddress())) {
+        try (ServerSocket paused = new ServerSocket(TestPorts.allocatePort(), 8, InetAddress.getLoopbackAddress())) {
             assertThat(new AdminClient(List.of(new Address("127.0.0.1", paused.getLocalPort()), leader.address))
                             .listTopics())
                     .hasSize(1);

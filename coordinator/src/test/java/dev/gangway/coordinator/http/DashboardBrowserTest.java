@@ -2,8 +2,8 @@ package dev.gangway.coordinator.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.coordinator.TestPorts;
 import dev.gangway.runtime.Address;
+import dev.gangway.testsupport.TestPorts;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +149,8 @@ class DashboardBrowserTest {
 
     @Test
     void followsAFailoverAndNeverOpensTheDeadCoordinator() throws Exception {
-        List<Address> addresses = List.of(TestPorts.allocateAddress(), TestPorts.allocateAddress());
+        List<Address> addresses = List.of(
+                new Address("127.0.0.1", TestPorts.allocatePort()), new Address("127.0.0.1", TestPorts.allocatePort()));
         Map<String, Address> addressesById =
                 Map.of("coordinator-0", addresses.get(0), "coordinator-1", addresses.get(1));
         try (FakeCoordinator standby = new FakeCoordinator("coordinator-1", addressesById, false, null)) {

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.http;
 
-import dev.gangway.coordinator.TestPorts;
 import dev.gangway.coordinator.consensus.Consent;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
@@ -14,6 +13,7 @@ import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.tls.TlsCredentials;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.Socket;
@@ -49,7 +49,7 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     private final AdminHttpServer server;
 
     FakeCoordinator(String nodeId, boolean leading, @Nullable TlsCredentials credentials) {
-        this(nodeId, Map.of(nodeId, TestPorts.allocateAddress()), leading, credentials);
+        this(nodeId, Map.of(nodeId, new Address("127.0.0.1", TestPorts.allocatePort())), leading, credentials);
     }
 
     FakeCoordinator(

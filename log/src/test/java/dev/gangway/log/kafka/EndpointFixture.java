@@ -7,16 +7,13 @@ import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.netty.NettyRuntime;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -44,7 +41,7 @@ final class EndpointFixture implements AutoCloseable {
             NettyRuntime runtime = new NettyRuntime(null, fatalErrors::add);
             Environment environment = RestrictedNetwork.restrictPermissions(
                     runtime.createEnvironment("log-" + index, 1), clientPermissions);
-            Address address = findFreeAddress();
+            Address address = new Address("127.0.0.1", TestPorts.allocatePort());
             PartitionService service = cluster.addNode("log-" + index, address, environment.loop());
             KafkaEndpoint endpoint = new KafkaEndpoint("log-" + index, address, environment, service);
             CompletableFuture.runAsync(endpoint::start, environment.loop()::executeTask)
@@ -95,16 +92,5 @@ final class EndpointFixture implements AutoCloseable {
         Map<String, Object> config = new HashMap<>(overrides);
         config.put("bootstrap.servers", getBootstrapServers());
         return config;
-    }
-
-    private static Address findFreeAddress() throws IOException {
-        while (true) {
-            int port = 23_300 + new Random().nextInt(300);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return new Address("127.0.0.1", socket.getLocalPort());
-            } catch (BindException e) {
-                // The port is in use; draw another.
-            }
-        }
     }
 }

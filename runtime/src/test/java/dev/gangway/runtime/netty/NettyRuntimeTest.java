@@ -10,15 +10,13 @@ import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.Network;
+import dev.gangway.testsupport.TestPorts;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,7 +167,7 @@ class NettyRuntimeTest {
     @Test
     void reportsRefusedConnectionAsClose() throws Exception {
         Environment environment = runtime.createEnvironment("test", 0);
-        Address address = findFreeAddress();
+        Address address = new Address("127.0.0.1", TestPorts.allocatePort());
         RecordingListener client = new RecordingListener();
         ByteBuf frame = Unpooled.buffer().writeZero(10_000);
         environment
@@ -223,7 +221,7 @@ class NettyRuntimeTest {
 
     private static Address startListener(Environment environment, Function<Connection, Connection.Listener> acceptor)
             throws IOException {
-        return startListener(environment, findFreeAddress(), acceptor);
+        return startListener(environment, new Address("127.0.0.1", TestPorts.allocatePort()), acceptor);
     }
 
     private static Address startListener(
@@ -236,7 +234,7 @@ class NettyRuntimeTest {
 
     private Address listenForClients(Connection.Listener listener) throws IOException {
         Environment environment = runtime.createEnvironment("test", 1);
-        Address address = findFreeAddress();
+        Address address = new Address("127.0.0.1", TestPorts.allocatePort());
         return callOnLoop(environment, () -> {
             environment.network().listenForClients(address, connection -> listener);
             return address;
@@ -246,18 +244,6 @@ class NettyRuntimeTest {
     private static <T> T callOnLoop(Environment environment, Supplier<T> supplier) {
         return CompletableFuture.supplyAsync(supplier, environment.loop()::executeTask)
                 .join();
-    }
-
-    /** Below the ephemeral range, so that no outgoing connection takes the port in the meantime. */
-    private static Address findFreeAddress() throws IOException {
-        while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(23_000 + new Random().nextInt(300), 1, InetAddress.getLoopbackAddress())) {
-                return new Address("127.0.0.1", socket.getLocalPort());
-            } catch (BindException e) {
-                // The port is in use; draw another.
-            }
-        }
     }
 
     private record EchoListener(Connection connection) implements Connection.Listener {

@@ -3,6 +3,7 @@ package dev.gangway.systemtests.support;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,16 +39,11 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
         this.options = options;
     }
 
-    /** Each test JVM has its own 1,000 ports, since the ports of another's killed node would look free. */
-    public static int findBasePort() {
-        return Integer.getInteger("gangway.basePort", 24_000)
-                + 1_000 * (Integer.getInteger("gangway.forkNumber", 1) - 1);
-    }
-
     @Override
     public void beforeAll(ExtensionContext context) throws Exception {
         directory = Files.createTempDirectory("gangway-test-");
-        startCluster(options + " --base-port=" + findBasePort() + " --data-loops=1 --jvm-option=" + Command.JVM_OPTION);
+        startCluster(options + " --base-port=" + TestPorts.getBasePort() + " --data-loops=1 --jvm-option="
+                + Command.JVM_OPTION);
         clients = new KafkaClients(
                 Files.readString(directory.resolve("bootstrap-servers")).strip());
         // KafkaClients has no certificate.
