@@ -28,3 +28,12 @@ address, and were ready after 2 to 5 s, JVM start included. The name cache of 1 
 All 7,000 acknowledged records were in the log. Five were late: four were sent late, and the recount could not explain one, which was ready
 after 37 ms and appended after 51 ms. An earlier run had two unexplained ones (54 and 57 ms); its script gave a restarted log node an IP address
 that was in use. Their cause was not investigated.
+
+## What was run of the Kubernetes files
+
+| check | result |
+|---|---|
+| the `tls create`, `kubectl create` and `kubectl apply` commands of [the manual](../docs/kubernetes.md), against a Kubernetes 1.34 API server and controller manager without nodes | all objects are accepted, and the ten pods are created under the `restricted` Pod Security Standard |
+| the node files of `nodes/` with other directories, from the release archive, as user 10001 on root-owned data directories, one network namespace per node | three coordinators, three log nodes and two workers become ready and run the example job |
+| in that cluster, at 200 events/s: each coordinator, a log node and a worker restart in turn with a new IP address | each is ready within 5 s, and no acknowledged record is lost |
+| Prometheus with `deploy/prometheus.yaml` against that cluster | all targets are up, and a certificate valid for 5 days fires the expiry alert |

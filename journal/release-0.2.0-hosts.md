@@ -180,3 +180,16 @@ These faults were measured only on older commits, whose runs were exact:
 | a coordinator destroyed and replaced; it later led | `d012841` | 0.3 |
 
 [journal/several-hosts.md](several-hosts.md) records what these runs found and what was tried.
+
+## Sizing figures of earlier commits
+
+Measured at commit `506e282` or before, when flushes were not yet grouped, and with 20 log hosts in the second column. The worker CPU, the state and the
+coordinator's CPU at 100,000 events/s in [deployment](../docs/deployment.md#sizing) are from the same runs.
+
+| | 100,000 events/s | 2M events/s |
+|---|---|---|
+| disk writes per log node | 60 to 90 MB/s, mostly the overhead of small syncs through a loop device | 66 MB/s |
+| network per log node | 13 MB/s in, 17 MB/s out | 45 MB/s in; 110 MB/s out, half of it to the recounts |
+| active coordinator | 0.3 GB resident | |
+
+Over half of the worker CPU at 2M events/s was messages between the 150 members. Tasks on 4-core hosts at 60% load waited for a core half of the time.

@@ -124,3 +124,8 @@ The standard load was exact in two more runs of each of eleven faults. It stalle
 `silent_node` exceptions in three permanent partitions. Of four rolling restarts, one had 59 unexplained late records, beside 1,040 that the load sent late.
 
 Of at least 5,300 new simulation seeds, five fail: 31654, 32030, 32799 and 34423 with late records, and 33788 with rows missing in an added stage. An event time that is ahead of its producer's others can still end that producer's hold.
+
+## Tuned clients
+
+With 40 producers of either client on one host, the [settings for short stalls](../docs/kafka-clients.md#short-stalls) gave stalls of 5 to 7.5 s in pauses and
+partitions of a log node (`tools/fault-matrix/run`, with `-X` and `--source`).

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReleaseArchiveTest {
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^():#\\s]+)[#)]");
+    private static final Pattern SECTION_LINK = Pattern.compile("]\\(([^():\\s]*#[^()\\s]+)\\)");
+    private static final Pattern HEADING = Pattern.compile("^#+ (.+)", Pattern.MULTILINE);
     private static final Pattern COPY_INSTRUCTION = Pattern.compile("^COPY (\\S+)", Pattern.MULTILINE);
 
     @TempDir
@@ -31,7 +34,7 @@ class ReleaseArchiveTest {
     }
 
     @Test
-    void everyLinkLeadsToAFileOfTheArchive() throws IOException {
+    void everyLinkLeadsToAFileAndSectionOfTheArchive() throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
             List<Path> pages =
                     files.filter(file -> file.toString().endsWith(".md")).toList();
@@ -40,6 +43,12 @@ class ReleaseArchiveTest {
                 assertThat(listMatches(RELATIVE_LINK, page))
                         .allSatisfy(target ->
                                 assertThat(page.resolveSibling(target)).exists());
+                for (String link : listMatches(SECTION_LINK, page)) {
+                    String[] parts = link.split("#", 2);
+                    assertThat(listAnchors(parts[0].isEmpty() ? page : page.resolveSibling(parts[0])))
+                            .as("%s links to %s", page, link)
+                            .contains(parts[1]);
+                }
             }
         }
     }
@@ -50,6 +59,14 @@ class ReleaseArchiveTest {
                 .isNotEmpty()
                 .allSatisfy(source -> assertThat(directory.resolve(source)).isNotEmptyDirectory());
         assertThat(directory.resolve("bin/gangway")).isExecutable();
+    }
+
+    private static List<String> listAnchors(Path page) throws IOException {
+        return listMatches(HEADING, page).stream()
+                .map(heading -> heading.toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
+                .toList();
     }
 
     private static List<String> listMatches(Pattern pattern, Path file) throws IOException {
