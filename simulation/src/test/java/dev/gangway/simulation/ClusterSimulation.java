@@ -23,7 +23,6 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.fault.FaultSchedule;
 import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.Choices;
-import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
 import dev.gangway.verifier.lateness.LateCause;
@@ -244,12 +243,11 @@ final class ClusterSimulation {
         awaitRunningJobs();
     }
 
-    /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible or has failed. */
+    /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible. */
     private boolean mayHaveGaps(JobSpec job) {
         return operator.hasRemovedWindow(job)
                 && (job.source().mode() == JobSpec.Mode.BACKFILL
-                        || scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1)
-                        || scenario.cluster().loopMemoryBytes() < ClusterShape.AMPLE_MEMORY_BYTES);
+                        || scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1));
     }
 
     private void awaitRunningJobs() {

@@ -188,6 +188,29 @@ class CompleteRowsTest {
         assertThat(base.getJob("job").attempt()).isEqualTo(1);
     }
 
+    /** The job's own state fits the limit, but not beside that of the fill. */
+    @Test
+    void fillThatExceedsTheMemoryLimitWaitsAndLeavesNoGap() {
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createLiveJob(CARDS));
+        base.runForSeconds(6);
+        base.cluster.setMemoryLimit(40 << 10);
+        base.runForSeconds(3);
+
+        fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+
+        base.runForSeconds(5);
+        JobStatus status = base.getJob("job");
+        assertThat(status.state()).isEqualTo(JobState.RUNNING);
+        assertThat(status.reason()).contains("the added stages have failed", "memory limit");
+        assertThat(status.timeliness().cause()).contains("the added stages have failed");
+        assertThat(status.copies().get(0).emittedWatermark()).isGreaterThan(fixture.getTimeMs() - 1_000);
+        base.cluster.raiseMemoryLimit();
+        fixture.stopSending("job");
+        fixture.assertRows("merchants", "merchant", EARLIEST);
+        fixture.assertRows("cards", "card", EARLIEST);
+    }
+
     private void deleteOldInput() {
         base.callAdmin((service, requestId) ->
                 service.alterTopic(new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, 2_000L, null, null)));

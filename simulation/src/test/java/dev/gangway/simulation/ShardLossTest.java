@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
@@ -14,16 +15,21 @@ import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.SimulatedNetwork;
 import dev.gangway.simulation.check.OutputCheck;
+import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelProducer;
+import dev.gangway.simulation.client.PartitionWriter;
+import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +91,70 @@ class ShardLossTest {
         fixture.runForSeconds(1);
         fixture.awaitJobProgress();
         assertEveryRecordIsProcessed(refill);
+    }
+
+    /** The job writes rows without coordinators. Afterwards the restart holds the watermark where the input now ends. */
+    @Test
+    void recordsBelowRowsThatWereNeverCommittedAreReported() {
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.getLogNode(2).killProcess();
+        fixture.produceRecords(TOPIC, 4, new History());
+        fixture.awaitJobProgress();
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        long startMs = fixture.simulator.getCurrentTimeMs();
+        fixture.produceRecords(TOPIC, 4, new History());
+        fixture.simulator.getHosts().forEach(SimulatedHost::killProcess);
+        for (int index = 0; index < 2; index++) {
+            fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
+        }
+        fixture.simulator.getHosts().forEach(SimulatedHost::restartProcess);
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
+
+        fixture.acceptDataLoss();
+
+        History refill = appendEvents(startMs, 40);
+        fixture.awaitJobProgress();
+        assertEveryRecordIsProcessed(refill);
+    }
+
+    /** The records that take the lost offsets may be older than the backfill's rows. */
+    @Test
+    void backfillEndsBeforeTheLostOffsetsAndItsLiveContinuationReadsThem() {
+        long startMs = fixture.simulator.getCurrentTimeMs();
+        JobSpec live = RecoveryFixture.createSpec(JOB, List.of());
+        fixture.produceRecords(TOPIC, 1);
+        fixture.getLogNode(2).killProcess();
+        fixture.produceRecords(TOPIC, 4, new History());
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(50, JobSpec.Mode.BACKFILL)));
+        fixture.waitUntil(status -> fixture.getJob(JOB).state() == JobState.FINISHED);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        for (int index = 0; index < 2; index++) {
+            fixture.getLogNode(index).getDisk().deletePath("shards/" + shardId);
+        }
+        cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        fixture.waitUntil(status -> status.shards().get(0).waitsFor().needsConsent());
+        fixture.acceptDataLoss();
+        History refill = appendEvents(startMs, 40);
+
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, live)));
+
+        fixture.awaitJobProgress();
+        assertEveryRecordIsProcessed(refill);
+    }
+
+    /** Appends one batch of new events that are 100 ms apart. */
+    private History appendEvents(long firstTimeMs, int eventCount) {
+        History history = new History();
+        var settings = new ProducerSettings(999, TOPIC, ProducerSettings.Traffic.IRREGULAR, 1_000);
+        new PartitionWriter(cluster, history, settings, 0)
+                .addBatch(IntStream.range(0, eventCount)
+                        .mapToObj(index -> "{\"event_id\":\"new-%d\",\"event_time\":%d}"
+                                .formatted(index, firstTimeMs + 100L * index))
+                        .map(value -> new EventSource.Value(value.getBytes(StandardCharsets.UTF_8), false))
+                        .toList());
+        fixture.simulator.runUntil(() -> !history.listRecords(TOPIC).isEmpty(), Duration.ofSeconds(10));
+        return history;
     }
 
     /** Without heartbeats the coordinators record no position of the shard, but the job still commits. */

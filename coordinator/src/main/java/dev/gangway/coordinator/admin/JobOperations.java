@@ -257,6 +257,8 @@ final class JobOperations {
                     transaction.getMetadata(), job.spec(), SlotAllocator.countMinimumSlots(job.spec()), "at least ");
             JobTransitions.stopJob(transaction, job, JobState.WAITING_FOR_SLOTS, "resumed");
             scheduler.deployJob(transaction, job.id(), new Scheduler.Trigger(null, "resumed", false));
+        } else {
+            Fills.resumeFill(transaction, job);
         }
     }
 

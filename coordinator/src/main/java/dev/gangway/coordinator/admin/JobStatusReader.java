@@ -13,6 +13,7 @@ import dev.gangway.coordinator.metadata.Rollback;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.placement.SlotAllocator;
 import dev.gangway.coordinator.scheduling.CopyLags;
+import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
@@ -195,6 +196,10 @@ final class JobStatusReader {
         } else if (driver.getGroup().parallelism() < job.spec().parallelism()) {
             reasons.add("slots suffice only for parallelism "
                     + driver.getGroup().parallelism() + " of " + job.spec().parallelism());
+        }
+        String fillFailure = Fills.describeFailure(store.getCommitted(), job);
+        if (fillFailure != null) {
+            reasons.add(fillFailure);
         }
         if (movePlanner.isMoving(job)) {
             reasons.add("preloading state for a planned move");

@@ -431,7 +431,8 @@ public final class LeaderAdminService implements AdminService {
         Job fill = store.getCommitted().findFill(job);
         boolean undecided = job.fence().pendingSwitch() != null
                 || movePlanner.isRescaling(job)
-                || (!job.definition().listFillingStages().isEmpty() && (fill == null || !Fills.hasStarted(fill)));
+                || (!job.definition().listFillingStages().isEmpty()
+                        && (fill == null || (!Fills.hasStarted(fill) && fill.state() != JobState.FAILED)));
         return Optional.of(describeJob(name))
                 .filter(status -> status.state() != JobState.RECOVERING
                         && !(undecided && status.state().occupiesSlots()));

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.scheduling.InputLosses;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
 import dev.gangway.coordinator.shard.ShardHealth;
@@ -14,8 +15,8 @@ import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.InputEnd;
-import dev.gangway.protocol.cluster.InputLoss;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
@@ -25,14 +26,12 @@ import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -41,9 +40,6 @@ import java.util.stream.Collectors;
  * lost offsets again, so the same command moves the jobs that had read them back to the shard's end.
  */
 final class ShardLossRecovery {
-    /** How far a job's rows may be ahead of its commit while the coordinators are available. */
-    private static final long UNCOMMITTED_RESULTS_MS = 1_000;
-
     private final Transaction transaction;
     private final Metadata metadata;
     private final Membership membership;
@@ -121,13 +117,15 @@ final class ShardLossRecovery {
         transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
         transaction.addChange(
                 new Change.PutShardPositions(List.of(new RecordedPosition(shard.id(), recorded, leaderEpoch))));
-        List<Job> jobs = metadata.getJobs().stream()
-                .filter(job -> !job.state().hasEnded())
-                .toList();
-        for (Job job : jobs) {
+        for (Job job : metadata.getJobs()) {
             boolean reads = topics.stream()
                     .anyMatch(topic -> topic.id() == job.definition().inputTopicId());
-            if (reads && sealed) {
+            if (job.state().hasEnded()) {
+                if (reads && !sealed && job.state() == JobState.FINISHED) {
+                    // If it continues as a live job, the records at the lost offsets are new.
+                    InputLosses.rewindInput(transaction, job, findEnd(shard).endOffsets());
+                }
+            } else if (reads && sealed) {
                 addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
             } else if (reads) {
                 rewindJob(metadata.findNewestCopy(job), shard);
@@ -151,26 +149,15 @@ final class ShardLossRecovery {
             lostCount +=
                     Math.max(0, checkpoint.offset() - endOffsets.getOrDefault(checkpoint.partition(), Long.MAX_VALUE));
         }
-        rewindCheckpoints(job, endOffsets);
-        Job fill = metadata.findFill(job);
-        if (fill != null) {
-            rewindCheckpoints(fill, endOffsets);
-        }
+        InputLosses.rewindInput(transaction, job, endOffsets);
         JobTransitions.restartWithoutState(transaction, job, "input shard " + shard.id() + " continued after a loss");
         addEffect(
                 job,
                 (lostCount == 0 ? "may have read" : "has read at least " + lostCount) + " lost records of shard "
-                        + shard.id() + ": their rows stay, and it reads the new records at their offsets");
-    }
-
-    private void rewindCheckpoints(Job job, Map<Integer, Long> endOffsets) {
-        long minWatermark = job.spec().source().mode() != JobSpec.Mode.BACKFILL
-                ? Math.max(job.committed().watermark(), job.progress().visibleWatermark()) + UNCOMMITTED_RESULTS_MS
-                : Watermarks.MIN;
-        Map<Integer, InputLoss> lossesByPartition = new TreeMap<>();
-        endOffsets.forEach(
-                (partition, offset) -> lossesByPartition.put(partition, new InputLoss(offset, minWatermark)));
-        transaction.addChange(new Change.RewindInput(job.id(), lossesByPartition));
+                        + shard.id() + ": their rows stay, and it "
+                        + (job.spec().source().mode() == JobSpec.Mode.BACKFILL
+                                ? "ends before their offsets"
+                                : "reads the new records at their offsets"));
     }
 
     /** The end of the log that the election will adopt. */

@@ -6,6 +6,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -57,7 +58,9 @@ final class TimelinessReader {
         }
         long nowMs = clock.getWallClockMs();
         boolean live = job.spec().source().mode() != JobSpec.Mode.BACKFILL;
+        boolean fillFailed = Fills.describeFailure(store.getCommitted(), job) != null;
         long watermark = store.getCommitted().listCopies(job).stream()
+                .filter(other -> !fillFailed)
                 .mapToLong(Job::findEmittedWatermark)
                 .reduce(job.progress().visibleWatermark(), Math::max);
         Long lagMs = live && Watermarks.toReported(watermark) != Watermarks.MIN
@@ -128,7 +131,9 @@ final class TimelinessReader {
         String outage = job.needsSlots() && membership.getWitnesses().findRollback() == null
                 ? describeOutage(Stream.concat(streamInputShardIds(job), job.definition().listShardIds().stream()))
                 : null;
-        String state = copy.state() == JobState.RUNNING ? null : "the job is " + copy.state() + ": " + copy.reason();
+        String state = copy.state() == JobState.RUNNING
+                ? Fills.describeFailure(store.getCommitted(), job)
+                : "the job is " + copy.state() + ": " + copy.reason();
         return Stream.of(outage, state).filter(Objects::nonNull).collect(Collectors.joining("; "));
     }
 

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.scheduling;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.topic.TopicOperations;
@@ -13,6 +14,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the changes of fills. A <b>fill</b> computes the stages that an update has added from retained input, so the
@@ -120,8 +122,30 @@ public final class Fills {
         restartFill(transaction, parent, fill);
     }
 
+    /** The fill keeps its commit and pins its input. It continues at the parent's next restart, or {@code job resume}. */
+    static void failFill(Transaction transaction, Job fill, String cause) {
+        transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.FAILED, cause, null, null));
+    }
+
+    /** Returns why the added stages of {@code parent} wait, or null unless its fill has failed. */
+    public static @Nullable String describeFailure(Metadata metadata, Job parent) {
+        Job fill = metadata.findFill(parent);
+        return fill == null || fill.state() != JobState.FAILED
+                ? null
+                : "the added stages have failed, and only the others have rows: "
+                        + fill.attempt().reason();
+    }
+
+    /** Does nothing unless the fill of {@code parent} has failed. */
+    public static void resumeFill(Transaction transaction, Job parent) {
+        Job fill = transaction.getMetadata().findFill(parent);
+        if (fill != null && fill.state() == JobState.FAILED) {
+            restartFill(transaction, parent, fill);
+        }
+    }
+
     /** The stages start empty instead, and emit only the windows that they see completely. */
-    static void abandonFill(Transaction transaction, Job parent, long timeMs) {
+    private static void abandonFill(Transaction transaction, Job parent, long timeMs) {
         deleteFill(transaction, parent);
         JobSwitches.beginSwitch(transaction, parent, null, "starting the added stages", timeMs);
         JobDefinition definition = parent.definition()

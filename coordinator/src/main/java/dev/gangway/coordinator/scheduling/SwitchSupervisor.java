@@ -109,6 +109,7 @@ public final class SwitchSupervisor {
     private void confirmFence(Transaction transaction, Job job, long endWatermark) {
         transaction.addChange(
                 new Change.UpdateFence(job.id(), endWatermark, job.fence().pendingSwitch()));
+        InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, clock.getWallClockMs());
         }
@@ -204,11 +205,8 @@ public final class SwitchSupervisor {
         Execution execution = executor.findExecution(fill);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (failure != null && failure.fatal()) {
-            LOG.warn(
-                    "Job {} starts its added stages without history: {}",
-                    job.spec().name(),
-                    failure.cause());
-            return transaction -> Fills.abandonFill(transaction, job, nowMs);
+            LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
+            return transaction -> Fills.failFill(transaction, fill, failure.cause());
         } else if (copies.stream()
                         .anyMatch(
                                 copy -> fill.attempt().number() < copy.attempt().number())

@@ -54,15 +54,8 @@ final class PartitionState {
     }
 
     static PartitionState restoreState(JobSpec.Source source, SourceCheckpoint checkpoint, long committedWatermark) {
-        InputLoss loss = InputLoss.readPrefix(checkpoint.state());
-        if (loss != null) {
-            SourceCheckpoint rest = new SourceCheckpoint(
-                    checkpoint.partition(), checkpoint.offset(), InputLoss.removePrefix(checkpoint.state()));
-            PartitionState state = restoreState(source, rest, committedWatermark);
-            state.losses.add(loss);
-            return state;
-        }
-        ByteReader input = new ByteReader().wrapArray(checkpoint.state(), 0, checkpoint.state().length);
+        List<InputLoss> losses = new ArrayList<>();
+        ByteReader input = readLosses(checkpoint, losses);
         byte version = input.readByte();
         if (version < 1 || version > PartitionWatermark.STATE_VERSION) {
             throw new IllegalArgumentException(
@@ -70,7 +63,8 @@ final class PartitionState {
                             + ", but this build reads versions 1 to " + PartitionWatermark.STATE_VERSION);
         }
         PartitionState state = new PartitionState(
-                source, checkpoint.partition(), checkpoint.offset(), input.readZigzag(), committedWatermark);
+                source, checkpoint.partition(), checkpoint.offset(), readEndOffset(input, losses), committedWatermark);
+        state.losses.addAll(losses);
         state.clockMs = input.readZigzag();
         state.legacyClassesUntil = version <= LAST_LEGACY_VERSION ? committedWatermark : input.readZigzag();
         state.watermark.readState(input, version, committedWatermark);
@@ -80,16 +74,30 @@ final class PartitionState {
     /** Takes only the end offset and the input losses from {@code checkpoint}, which may be of another mode. */
     static PartitionState restartState(JobSpec.Source source, SourceCheckpoint checkpoint, long startOffset) {
         List<InputLoss> losses = new ArrayList<>();
+        ByteReader input = readLosses(checkpoint, losses);
+        input.skipBytes(1); // version
+        PartitionState state = new PartitionState(
+                source, checkpoint.partition(), startOffset, readEndOffset(input, losses), Watermarks.MIN);
+        state.losses.addAll(losses);
+        return state;
+    }
+
+    /** Adds the checkpoint's prefixes to {@code losses}, and returns the rest of its state. */
+    private static ByteReader readLosses(SourceCheckpoint checkpoint, List<InputLoss> losses) {
         byte[] bytes = checkpoint.state();
         for (InputLoss loss = InputLoss.readPrefix(bytes); loss != null; loss = InputLoss.readPrefix(bytes)) {
             losses.add(loss);
             bytes = InputLoss.removePrefix(bytes);
         }
-        long endOffset = new ByteReader().wrapArray(bytes, 1, bytes.length - 1).readZigzag();
-        PartitionState state =
-                new PartitionState(source, checkpoint.partition(), startOffset, endOffset, Watermarks.MIN);
-        state.losses.addAll(losses);
-        return state;
+        return new ByteReader().wrapArray(bytes, 0, bytes.length);
+    }
+
+    /** The records that replace lost ones were appended after a backfill's submission, so they are no part of it. */
+    private static long readEndOffset(ByteReader input, List<InputLoss> losses) {
+        long endOffset = input.readZigzag();
+        return endOffset == Long.MAX_VALUE
+                ? endOffset
+                : losses.stream().mapToLong(InputLoss::offset).reduce(endOffset, Math::min);
     }
 
     /** Valid between two batches. */

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.cluster;
 
+import dev.gangway.protocol.job.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  * <p>It is an optional prefix of a {@link SourceCheckpoint}'s state. Layout: a zero in place of the state's version (1
  * byte), {@code offset} (8), {@code minWatermark} (8).
  *
- * @param minWatermark these records are classified against at least this watermark
+ * @param minWatermark these records are classified against at least this watermark, from which on the job has no row
  */
 public record InputLoss(long offset, long minWatermark) {
+    /** In place of {@code minWatermark} until the job's writers are fenced. No attempt starts before that. */
+    public static final long PENDING = Watermarks.MAX;
+
     private static final byte MARKER = 0;
     private static final int BYTES = 1 + 2 * Long.BYTES;
 

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.cluster;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where the replay of one input partition starts. Every record before {@code offset} has an effective time below the
  * committed watermark. An older checkpoint stays valid, so an epoch need not renew it.
@@ -7,8 +9,18 @@ package dev.gangway.protocol.cluster;
  * @param state the reader's watermark state at {@code offset}; opaque outside the source operator
  */
 public record SourceCheckpoint(int partition, long offset, byte[] state) {
-    /** Continues at {@code loss.offset()} at the latest. */
+    /** Continues at {@code loss.offset()} at the latest. {@code loss} absorbs a pending one. */
     public SourceCheckpoint addLoss(InputLoss loss) {
-        return new SourceCheckpoint(partition, Math.min(offset, loss.offset()), loss.addPrefix(state));
+        InputLoss pending = findPendingLoss();
+        byte[] newState = pending == null
+                ? loss.addPrefix(state)
+                : new InputLoss(Math.min(pending.offset(), loss.offset()), loss.minWatermark())
+                        .addPrefix(InputLoss.removePrefix(state));
+        return new SourceCheckpoint(partition, Math.min(offset, loss.offset()), newState);
+    }
+
+    public @Nullable InputLoss findPendingLoss() {
+        InputLoss loss = InputLoss.readPrefix(state);
+        return loss != null && loss.minWatermark() == InputLoss.PENDING ? loss : null;
     }
 }

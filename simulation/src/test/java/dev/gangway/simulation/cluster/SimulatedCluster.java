@@ -163,9 +163,14 @@ public final class SimulatedCluster {
     /** Restarts the running workers with an ample memory limit, unless they have it. */
     public void raiseMemoryLimit() {
         if (loopMemoryBytes < ClusterShape.AMPLE_MEMORY_BYTES) {
-            loopMemoryBytes = ClusterShape.AMPLE_MEMORY_BYTES;
-            restartWorkers();
+            setMemoryLimit(ClusterShape.AMPLE_MEMORY_BYTES);
         }
+    }
+
+    /** Restarts the running workers with that limit for each loop. */
+    public void setMemoryLimit(long byteCount) {
+        loopMemoryBytes = byteCount;
+        restartWorkers();
     }
 
     /** Restarts the running workers without the slow key group, if they have one. */

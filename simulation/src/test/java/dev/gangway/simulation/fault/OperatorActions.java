@@ -133,10 +133,11 @@ public final class OperatorActions {
             }
         }
         for (JobStatus job : status.jobs()) {
-            if (job.state() == JobState.FAILED) {
+            boolean failed = job.state() == JobState.FAILED || job.reason().contains("the added stages have failed");
+            if (failed) {
                 cluster.raiseMemoryLimit();
             }
-            if (job.state() == JobState.FAILED || job.state() == JobState.SUSPENDED) {
+            if (failed || job.state() == JobState.SUSPENDED) {
                 resumeJob(job.name());
             }
             if (isTooLarge(job, status)) {
