@@ -15,9 +15,9 @@ from typing import Any, Optional
 from .cluster import Cluster
 
 FAULT_SYNTAX = (
-    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, drain or remove. "
-    "TARGET is worker, all-workers, log-leader, coordinator-leader, or node ids separated by commas. "
-    "After DURATION seconds the nodes restart, resume or are undrained; slow needs it"
+    "ACTION:TARGET@SECOND[+DURATION]; repeatable. ACTION is kill, pause, slow, drain, remove or suspend. "
+    "TARGET is worker, all-workers, log-leader, coordinator-leader, or node ids separated by commas; that of suspend is job. "
+    "After DURATION seconds the nodes restart, resume or are undrained; slow and suspend need it"
 )
 # A status command takes time, so targets are chosen ahead of the fault.
 SELECTION_LEAD_S = 3
@@ -35,8 +35,8 @@ class Fault:
 
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"(kill|pause|slow|drain|remove):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
-    if not match or (match[1] == "slow" and not match[4]):
+    match = re.fullmatch(r"(kill|pause|slow|drain|remove|suspend):([\w,-]+)@(\d+(?:\.\d+)?)(?:\+(\d+(?:\.\d+)?))?", text)
+    if not match or (match[1] in ("slow", "suspend") and not match[4]):
         raise argparse.ArgumentTypeError(f"'{text}' is not {FAULT_SYNTAX}")
     return Fault(match[1], match[2], float(match[3]), float(match[4]) if match[4] else None)
 
@@ -51,6 +51,9 @@ class FaultInjector:
 
     def inject_fault(self, fault: Fault) -> None:
         start_s = self.load_start_s + fault.start_s
+        if fault.action == "suspend":
+            self.suspend_job(start_s, fault.duration_s or 0)
+            return
         if not self.wait_until(start_s - SELECTION_LEAD_S):
             return
         nodes = self.select_nodes(fault.target)
@@ -63,6 +66,12 @@ class FaultInjector:
             self.drain_nodes(nodes, label, fault)
         else:
             self.stop_nodes(nodes, label, fault)
+
+    def suspend_job(self, start_s: float, duration_s: float) -> None:
+        for command, time_s in [("suspend", start_s), ("resume", start_s + duration_s)]:
+            if self.wait_until(time_s):
+                self.record_event(f"{command} job")
+                self.cluster.run_command("job", command, self.job_name)
 
     def slow_nodes(self, nodes: list[dict[str, Any]], label: str, end_s: float) -> None:
         self.record_event(f"slow {label}")

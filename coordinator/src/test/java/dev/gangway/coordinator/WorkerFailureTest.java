@@ -243,11 +243,15 @@ class WorkerFailureTest {
         assertThat(job.recentRestarts())
                 .extracting(JobStatus.Restart::cause)
                 .containsExactly("worker worker-1 is far slower than its peers");
+    }
 
-        // Skewed input would make the next owner slow too.
-        cluster.behavior.slowWorker = "worker-2";
-        cluster.runForMs(20_000);
-        assertThat(cluster.getJob("job").workers()).contains("worker-2");
+    @Test
+    void workerWhoseBarriersQueueKeepsItsTasks() {
+        SimulatedCluster cluster = startJob(9, 8);
+        cluster.behavior.slowWorker = "worker-1";
+        cluster.behavior.slowWorkerHasLongPasses = false;
+        cluster.runForMs(45_000);
+        assertThat(cluster.getJob("job").attempt()).isEqualTo(1);
     }
 
     @Test

@@ -31,6 +31,7 @@ final class ProgressProbe {
                             List.of(),
                             member.shuffleStep(),
                             member.restoring(),
+                            0,
                             null))
                     .toList();
         }

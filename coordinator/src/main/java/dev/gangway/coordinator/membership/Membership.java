@@ -272,10 +272,6 @@ public final class Membership {
         if (message instanceof NodeMessage.WorkerHeartbeat heartbeat && session instanceof WorkerSession worker) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
             worker.recordHeartbeat(heartbeat, liveness.lastReceivedMs);
-        } else if (message instanceof NodeMessage.EpochPrepared report
-                && report.slowestBarrier() != null
-                && session instanceof WorkerSession worker) {
-            worker.recordBarrier(report.slowestBarrier());
         } else if (message instanceof NodeMessage.LogHeartbeat heartbeat && session instanceof LogSession log) {
             session.setClockOffsetMs(heartbeat.wallClockMs() - clock.getWallClockMs());
             log.recordHeartbeat(heartbeat, liveness.lastReceivedMs);

@@ -72,12 +72,10 @@ public final class SlowNodeDetector {
     }
 
     private void checkWorkers() {
-        // Skewed input makes each of its owners slow in turn, so operator time excludes one worker at most.
-        boolean includeOperators = exclusions.countExcluded(workers) == 0;
         List<WorkerSession> probed = workers.stream()
                 .filter(worker -> worker.isBusy() || exclusions.isExcluded(worker.getNodeId()))
                 .toList();
-        probed.forEach(worker -> worker.sampleOperatorDelay(includeOperators));
+        probed.forEach(WorkerSession::sampleWorkDelay);
         Session.sendProbeUnlessPending(probed, clock.getNanoTime());
         List<WorkerSession> slow = listSlowNodes(probed, WORKER);
         List<String> slowHosts = slow.stream()

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.membership;
 
-import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +21,8 @@ public final class WorkerSession extends Session {
 
     private final NodeMessage.RegisterWorker registration;
     private final Map<Long, AssignedAttempt> assignedAttempts = new TreeMap<>();
-    /** Of the slowest barrier since the last sample; -1 if none has finished. */
-    private long operatorDelayMs = -1;
+    /** Of the longest pass since the last sample. */
+    private long passMs;
 
     private long lastBacklogMs = Long.MIN_VALUE;
 
@@ -45,10 +44,11 @@ public final class WorkerSession extends Session {
     }
 
     void recordHeartbeat(NodeMessage.WorkerHeartbeat heartbeat, long nowMs) {
-        if (heartbeat.members().stream()
-                .map(NodeMessage.MemberProgress::metrics)
-                .anyMatch(metrics -> metrics != null && metrics.inputLag() > MAX_STEADY_LAG)) {
-            lastBacklogMs = nowMs;
+        for (NodeMessage.MemberProgress member : heartbeat.members()) {
+            passMs = Math.max(passMs, member.passMs());
+            if (member.metrics() != null && member.metrics().inputLag() > MAX_STEADY_LAG) {
+                lastBacklogMs = nowMs;
+            }
         }
     }
 
@@ -56,18 +56,10 @@ public final class WorkerSession extends Session {
         return lastBacklogMs >= startMs;
     }
 
-    void recordBarrier(BarrierTrace trace) {
-        operatorDelayMs = Math.max(operatorDelayMs, trace.sumOperatorUs() / 1000);
-    }
-
-    /** Keeps the previous sample until a barrier finishes, so one long pause is one sample. */
-    void sampleOperatorDelay(boolean included) {
-        if (!included || !isBusy()) {
-            setWorkDelayMs(0);
-        } else if (operatorDelayMs >= 0) {
-            setWorkDelayMs(operatorDelayMs);
-        }
-        operatorDelayMs = -1;
+    /** A pass has a bounded size and includes no wait, so its time depends on the worker and not on its load. */
+    void sampleWorkDelay() {
+        setWorkDelayMs(passMs);
+        passMs = 0;
     }
 
     @Override

@@ -25,6 +25,11 @@ public final class KeyGroupProcessor {
         input.addRecord(record, offset, length);
     }
 
+    /** See {@link PendingRecords#limitWatermark}. */
+    public long limitWatermark(long watermark, long maxBytes) {
+        return input.limitWatermark(watermark, maxBytes);
+    }
+
     /** Processes the records below {@code watermark}. No such record may follow. */
     public void advanceWatermark(long watermark, BatchSink changelog, BatchSink rows) {
         if (input.startRelease(watermark)) {

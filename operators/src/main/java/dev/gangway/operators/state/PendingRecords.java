@@ -1,6 +1,7 @@
 package dev.gangway.operators.state;
 
 import dev.gangway.operators.format.Bytes;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,21 @@ public final class PendingRecords {
         }
         getOrCreateBucket(effectiveTime).addRecord(effectiveTime, record, offset, length);
         earliestTime = Math.min(earliestTime, effectiveTime);
+    }
+
+    /** The step boundary up to {@code watermark} below which there are about {@code maxBytes} of records. */
+    public long limitWatermark(long watermark, long maxBytes) {
+        if (earliestTime >= watermark - TimeBucket.WIDTH_MS) {
+            return watermark;
+        }
+        long byteCount = 0;
+        for (TimeBucket bucket : bucketsByStartTime.headMap(watermark).values()) {
+            byteCount += bucket.getUsedBytes();
+            if (byteCount >= maxBytes) {
+                return Math.min(watermark, Watermarks.roundUpToStep(bucket.getStartTime() + TimeBucket.WIDTH_MS));
+            }
+        }
+        return watermark;
     }
 
     /** Returns whether a record is below {@code watermark}. From now on, no such record may be added. */

@@ -104,6 +104,7 @@ public sealed interface NodeMessage {
      * @param waitingFor the worker or log node ids that it waits for; empty if it is busy itself
      * @param shuffleStep how many hops of the shuffle, over all rounds, have delivered a later barrier to it
      * @param restoring whether it is still reading state from the changelog
+     * @param passMs the running time of its longest pass over its key groups since the previous report. A pass has a bounded size
      * @param metrics present about once a second
      */
     record MemberProgress(
@@ -114,6 +115,7 @@ public sealed interface NodeMessage {
             List<String> waitingFor,
             int shuffleStep,
             boolean restoring,
+            long passMs,
             @Nullable MemberMetrics metrics) {}
 
     /**

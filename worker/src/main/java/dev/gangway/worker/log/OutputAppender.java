@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the sealed ranges of one member's {@link PartitionWriter}s. Those of one shard share a request. No row waits for
- * a changelog, so its ranges are collected for a while, which saves requests and syncs.
+ * a changelog, so its ranges are collected for a while, which saves requests and syncs. What exceeds a shard's
+ * {@link AppendWindow} waits here.
  */
 public final class OutputAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
@@ -73,6 +74,9 @@ public final class OutputAppender {
         ShardAppender shard = shardsById.computeIfAbsent(
                 topic == null ? -1 : topic.findShardId(partition),
                 shardId -> new ShardAppender(shardId, topic != null && topic.kind() == TopicKind.CHANGELOG));
+        if (topic != null) {
+            shard.window.addPartition(topic, partition);
+        }
         return new PartitionWriter(shard, topicId, partition, cutter, maxRangeBytes, durableTime, startMs);
     }
 
@@ -121,7 +125,11 @@ public final class OutputAppender {
         private final int shardId;
         private final boolean isChangelog;
         private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
+        private final AppendWindow window = new AppendWindow();
         private long unsentBytes;
+
+        /** Whether ranges that are due wait for the window. */
+        private boolean windowLimited;
 
         private ShardAppender(int shardId, boolean isChangelog) {
             this.shardId = shardId;
@@ -138,29 +146,34 @@ public final class OutputAppender {
             pendingBytes += byteCount;
         }
 
-        /** A request has at most one range of each partition. */
+        /** A request has at most one range of each partition, and the partitions take turns. */
         private void sendRequests() {
             unsentBytes = 0;
-            while (!writersWithRanges.isEmpty()) {
+            while (!writersWithRanges.isEmpty() && window.isOpen()) {
                 List<SentRange> sent = new ArrayList<>(writersWithRanges.size());
                 List<byte[]> batches = new ArrayList<>(writersWithRanges.size());
+                long maxBytes = Math.min(MAX_REQUEST_BYTES, window.getSizeBytes() / 2);
                 int byteCount = 0;
                 for (Iterator<PartitionWriter> writers = writersWithRanges.iterator();
-                        writers.hasNext() && byteCount < MAX_REQUEST_BYTES; ) {
+                        writers.hasNext() && byteCount < maxBytes; ) {
                     PartitionWriter writer = writers.next();
+                    writers.remove();
                     LogRequest.Range range = writer.sendNextRange(batches);
                     if (range != null) {
                         sent.add(new SentRange(writer, range, writer.getLogPosition()));
                         byteCount += range.byteCount();
                     }
-                    if (!writer.canSendRange()) {
-                        writers.remove();
+                }
+                for (SentRange range : sent) {
+                    if (range.writer.canSendRange()) {
+                        writersWithRanges.add(range.writer);
                     }
                 }
                 if (!sent.isEmpty()) {
                     sendRequest(sent, batches, byteCount);
                 }
             }
+            windowLimited = !writersWithRanges.isEmpty();
         }
 
         private void sendRequest(List<SentRange> sent, List<byte[]> batches, int byteCount) {
@@ -168,12 +181,15 @@ public final class OutputAppender {
             batches.forEach(payload::writeBytes);
             List<LogRequest.Range> ranges = new ArrayList<>(sent.size());
             sent.forEach(range -> ranges.add(range.range));
+            long sendTimeNs = loop.getNanoTime();
+            window.recordRequest(byteCount);
             log.submitRequest(
                     OutputAppender.this,
                     shardId,
                     requestId -> new LogRequest.Append(requestId, shardId, fence, ranges),
                     payload,
                     (response, unusedPayload) -> {
+                        window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
                         // Fenced ranges never become durable; the coordinator ends the attempt.
                         if (response instanceof LogResponse.Appended appended) {
                             handleAnswer(sent, appended.refusals());
@@ -198,7 +214,7 @@ public final class OutputAppender {
                 }
                 resends |= range.writer.handleAnswer(range.range, positions[index]);
             }
-            if (resends) {
+            if (resends || windowLimited) {
                 sendRequests();
             }
             progressListener.run();

@@ -1,21 +1,36 @@
 package dev.gangway.worker.task;
 
+import dev.gangway.operators.stage.KeyGroupProcessor;
+import java.util.List;
+
 /**
- * One pass over the key groups of a round, up to the newest barrier at the start of the pass. Barriers that arrive
- * meanwhile share the next pass, so a busy member does fewer and larger ones.
+ * The passes over the key groups of a round. Barriers that arrive during a pass share the next one, so a busy member
+ * does fewer and larger passes. But a pass stops short of the newest barrier at about {@code maxBytes} of input. So
+ * neither its duration nor the size of its ranges depends on a backlog.
  */
 final class BarrierPass {
     static final int FINISHED = -1;
 
-    private final int keyGroupCount;
+    /** A key group's part of a pass is not interrupted. This much takes a few milliseconds. */
+    private static final long MAX_SLICE_BYTES = 512 << 10;
+
+    /** The first passes of an attempt are smaller, since all rows wait for them. */
+    private static final int FIRST_PASS_DIVISOR = 16;
+
+    private final List<KeyGroupProcessor> processors;
+    private final long maxKeyGroupBytes;
+    private long keyGroupBytes;
     private long watermark;
     private long targetWatermark;
     private long newestBarrier;
     private int nextIndex;
+    private long runningNs;
 
-    BarrierPass(int keyGroupCount, long watermark) {
-        this.keyGroupCount = keyGroupCount;
+    BarrierPass(List<KeyGroupProcessor> processors, long watermark, long maxBytes) {
+        this.processors = processors;
         this.watermark = watermark;
+        maxKeyGroupBytes = Math.min(MAX_SLICE_BYTES, maxBytes / Math.max(1, processors.size()));
+        keyGroupBytes = maxKeyGroupBytes / FIRST_PASS_DIVISOR + 1;
         targetWatermark = watermark;
         newestBarrier = watermark;
     }
@@ -31,14 +46,20 @@ final class BarrierPass {
     /** Returns the index of the next key group to advance to the target, or {@link #FINISHED} once after the last. */
     int takeNextIndex() {
         if (nextIndex == 0) {
-            targetWatermark = newestBarrier;
+            startPass();
         }
-        if (nextIndex < keyGroupCount) {
+        if (nextIndex < processors.size()) {
             return nextIndex++;
         }
         nextIndex = 0;
         watermark = targetWatermark;
         return FINISHED;
+    }
+
+    /** Returns the time that the loop has spent in the current pass. It includes no wait between slices. */
+    long addRunningTime(long sliceNs) {
+        runningNs += sliceNs;
+        return runningNs;
     }
 
     long getTargetWatermark() {
@@ -48,5 +69,14 @@ final class BarrierPass {
     /** The target of the last finished pass. */
     long getWatermark() {
         return watermark;
+    }
+
+    private void startPass() {
+        targetWatermark = newestBarrier;
+        for (KeyGroupProcessor processor : processors) {
+            targetWatermark = processor.limitWatermark(targetWatermark, keyGroupBytes);
+        }
+        keyGroupBytes = Math.min(maxKeyGroupBytes, 2 * keyGroupBytes);
+        runningNs = 0;
     }
 }

@@ -23,12 +23,20 @@ import java.util.function.IntUnaryOperator;
  * or still restoring, batches wait in a bounded queue, and those that overflow are read back from the log once
  * committed. So a lagging key group takes bounded memory and delays no other.
  *
- * <p>At a barrier it gets a bounded amount of work for its rows, which is enough unless it is overloaded or restoring.
- * Then it continues between barriers.
+ * <p>A barrier grants it work in proportion to the barrier's input and duration, however busy the member is. So its rows
+ * lag only while it restores, or if they cost far more than their input. It then also gets the loop's idle time.
  */
 final class DeferredKeyGroupTask implements KeyGroupTask {
-    private static final int BARRIER_WORK = 1 << 16;
-    private static final int BACKGROUND_WORK = 1 << 13;
+    /** A few milliseconds. A key group that keeps up gets it at each barrier, for a burst such as the end of a slide. */
+    private static final int BURST_WORK = 1 << 16;
+
+    private static final int SLICE_WORK = 1 << 13;
+
+    /** An entry has at least 4 bytes. It is appended, added, written as a row, and expires once for each window size. */
+    private static final int WORK_PER_INPUT_BYTE = 2;
+
+    /** For the rows that need no input. All key groups of a member together get up to about a third of a core. */
+    private static final long MEMBER_WORK_PER_MS = 4_000;
 
     private final TaskContext context;
     private final ChangelogFetcher changelog;
@@ -39,6 +47,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private final PartitionWriter changelogWriter;
     private final PartitionWriter rows;
     private final long maxBufferedBytes;
+    private final long workPerMs;
 
     /** Every entry from {@code queueStart}, which begins a step, up to {@code inputWatermark}. */
     private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
@@ -50,6 +59,9 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private long committedPosition;
     private boolean fetching;
 
+    /** What remains of the last barrier's work. */
+    private long grantedWork;
+
     /** The state has no row to write up to this watermark. */
     private long finishedWatermark;
 
@@ -59,7 +71,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
             Stage stage,
             KeyGroupProcessor processor,
             KeyGroupReplica replica,
-            DeferredState state) {
+            DeferredState state,
+            MemberBudget budget) {
         this.context = context;
         this.changelog = changelog;
         this.processor = processor;
@@ -71,12 +84,12 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                         services.loop(),
                         replica.getId().stageId(),
                         replica.getId().keyGroup());
-        maxBufferedBytes = new MemberBudget(
-                        context.getServices().memoryLimitBytes(),
-                        context.getDeployment().members().size())
-                .computeKeyGroupQueueBytes();
+        maxBufferedBytes = budget.computeKeyGroupQueueBytes();
         Deployment.Stage placement =
                 context.getDeployment().findStage(replica.getId().stageId());
+        long keyGroupCount = (long) placement.keyGroupOwners().length
+                * context.getDeployment().spec().windows().size();
+        workPerMs = 1 + MEMBER_WORK_PER_MS * context.getDeployment().members().size() / keyGroupCount;
         Deployment.CommittedEpoch base = context.getDeployment().base();
         committedWatermark = base.watermark();
         committedPosition = state.getEmittedThrough();
@@ -102,15 +115,22 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     @Override
     public void advanceWatermark(long watermark) {
         boolean lagging = state.getEmittedThrough() < inputWatermark;
+        grantedWork = Math.min(watermark - inputWatermark, Integer.MAX_VALUE) * workPerMs;
         processor.advanceWatermark(watermark, this::queueBatch, rows);
         changelogWriter.sealRange(watermark);
         inputWatermark = watermark;
-        emitRows(lagging ? BACKGROUND_WORK : BARRIER_WORK);
+        emitRows(lagging ? SLICE_WORK : BURST_WORK);
+    }
+
+    /** Does a slice of the work that the last barrier has granted. Returns false if none is left. */
+    boolean continueBarrier() {
+        grantedWork -= SLICE_WORK;
+        return grantedWork > 0 && emitRows(SLICE_WORK);
     }
 
     /** Continues between barriers. Returns false if it could do nothing. */
     boolean emitLaggingRows() {
-        return emitRows(BACKGROUND_WORK);
+        return emitRows(SLICE_WORK);
     }
 
     @Override
@@ -168,6 +188,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
         changelogWriter.addBatch(copy);
         queue.add(copy);
         queuedBytes += length;
+        grantedWork += (long) WORK_PER_INPUT_BYTE * length;
         context.getMemory().addBytes(length);
     }
 

@@ -103,7 +103,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         stopwatch = new BarrierStopwatch(services.loop());
 
         source = new SourceTask(this, stopwatch, budget);
-        stages = new PlanTasks(this, changelog, stopwatch, replicas);
+        stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
         epochs = new EpochReporter(this, source, stages, stopwatch);
         meter = new MemberMeter(memberIndex, source, stages);
         registration = services.scheduler().registerMember(this);
@@ -201,6 +201,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 listAwaitedNodes(watermark),
                 shuffle.countCompleteHops(watermark),
                 stages.isRestoring(),
+                TimeUnit.NANOSECONDS.toMillis(stages.takeLongestPassNs()),
                 metrics);
     }
 

@@ -15,6 +15,11 @@ record MemberBudget(long memoryLimitBytes, int memberCount) {
         return Math.max(MIN_FETCH_BYTES, Math.min(memoryLimitBytes / 64, groupBytes));
     }
 
+    /** The buffered records that one {@link BarrierPass} processes. They are larger than the input that they came from. */
+    long computePassBytes() {
+        return 2 * computeEpochBytes();
+    }
+
     /** The decompressed input that is decoded without interruption. The largest takes a few hundred microseconds. */
     int computeDecodeSliceBytes() {
         return (int) Math.min(computeEpochBytes() / 16, 64 << 10);

@@ -32,6 +32,7 @@ final class PlanTasks {
     private final TaskContext context;
     private final ChangelogFetcher changelog;
     private final BarrierStopwatch stopwatch;
+    private final MemberBudget budget;
     private final StepCounts counts = new StepCounts();
     private final List<Round> rounds = new ArrayList<>();
     private final Map<Integer, StageOperator> operatorsByStageId = new TreeMap<>();
@@ -43,12 +44,18 @@ final class PlanTasks {
     private final List<DeferredKeyGroupTask> deferredTasks = new ArrayList<>();
     private int restoringCount;
     private int backgroundIndex;
+    private long longestPassNs;
+
+    /** The key group that a barrier has passed last, while it has work left for that barrier. */
+    private @Nullable DeferredKeyGroupTask unfinishedTask;
 
     PlanTasks(
             TaskContext context,
             ChangelogFetcher changelog,
             BarrierStopwatch stopwatch,
-            List<KeyGroupReplica> ownedReplicas) {
+            List<KeyGroupReplica> ownedReplicas,
+            MemberBudget budget) {
+        this.budget = budget;
         this.context = context;
         this.changelog = changelog;
         this.stopwatch = stopwatch;
@@ -65,6 +72,7 @@ final class PlanTasks {
                 createRouter(stages), counts, context.getServices().policy().shouldCombineCounts());
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
+        List<KeyGroupProcessor> processors = new ArrayList<>();
         int earlierReplicaCount = directReplicas.size();
         for (Stage stage : stages) {
             StageOperator operator = stage.createOperator(operatorContext);
@@ -76,13 +84,14 @@ final class PlanTasks {
                 if (owners[keyGroup] == context.getMemberIndex()) {
                     KeyGroupReplica replica = replicas.get(new KeyGroupId(stage.getStageId(), keyGroup));
                     tasks.add(createTask(stage, operator, keyGroup, replica));
+                    processors.add(processorsByStageId[stage.getStageId()][keyGroup]);
                 }
             }
         }
         return new Round(
                 operators,
                 tasks,
-                new BarrierPass(tasks.size(), context.getDeployment().base().watermark()),
+                new BarrierPass(processors, context.getDeployment().base().watermark(), budget.computePassBytes()),
                 directReplicas.size() > earlierReplicaCount || hasNextRound(rounds.size())
                         ? EpochStep.DEDUPLICATE
                         : EpochStep.WINDOWS);
@@ -108,7 +117,8 @@ final class PlanTasks {
                 operator, keyGroup, replica == null ? null : replica.getState(), context.getMemory());
         processorsByStageId[stage.getStageId()][keyGroup] = processor;
         if (replica != null && replica.getState() instanceof DeferredState state) {
-            DeferredKeyGroupTask task = new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state);
+            DeferredKeyGroupTask task =
+                    new DeferredKeyGroupTask(context, changelog, stage, processor, replica, state, budget);
             deferredTasks.add(task);
             return task;
         } else if (replica != null) {
@@ -148,12 +158,16 @@ final class PlanTasks {
         ROWS
     }
 
-    /** The oldest barrier comes first, and lagging key groups get the time that remains. */
+    /** The oldest barrier comes first, with its rows. Lagging key groups also get the time that remains. */
     Progress runSlice() {
         // The whole group waits for a restore, so it has the loop to itself.
         if (isRestoring() || !context.getAppender().isWritable()) {
             return Progress.NONE;
         }
+        if (unfinishedTask != null && unfinishedTask.continueBarrier()) {
+            return Progress.PARTIAL;
+        }
+        unfinishedTask = null;
         for (int round = rounds.size() - 1; round >= 0; round--) {
             if (rounds.get(round).pass.hasWork()
                     && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
@@ -174,7 +188,12 @@ final class PlanTasks {
         int taskIndex = round.pass.takeNextIndex();
         long watermark = round.pass.getTargetWatermark();
         if (taskIndex != BarrierPass.FINISHED) {
-            round.tasks.get(taskIndex).advanceWatermark(watermark);
+            KeyGroupTask task = round.tasks.get(taskIndex);
+            long startNs = context.getServices().loop().getNanoTime();
+            task.advanceWatermark(watermark);
+            long sliceNs = context.getServices().loop().getNanoTime() - startNs;
+            longestPassNs = Math.max(longestPassNs, round.pass.addRunningTime(sliceNs));
+            unfinishedTask = task instanceof DeferredKeyGroupTask deferredTask ? deferredTask : null;
             return Progress.PARTIAL;
         }
         round.operators.forEach(StageOperator::flushRecords);
@@ -188,6 +207,13 @@ final class PlanTasks {
 
     private boolean hasNextRound(int round) {
         return round + 1 < context.getPlan().getRounds().size();
+    }
+
+    /** The running time of the longest pass that has had a slice since the previous call. */
+    long takeLongestPassNs() {
+        long passNs = longestPassNs;
+        longestPassNs = 0;
+        return passNs;
     }
 
     /** The last barrier that has passed all rounds. */
