@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.coordinator.fixtures.FakeLogNode;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowNodeTest {
     private static SimulatedCluster startJob() {
@@ -18,9 +23,9 @@ class SlowNodeTest {
         return cluster;
     }
 
-    private static void waitUntilLeadersLeave(SimulatedCluster cluster, String nodeId) {
+    private static void waitUntilLeadersLeave(SimulatedCluster cluster, String nodeId, double timeoutSeconds) {
         assertThat(cluster.getNode(nodeId).ledShardCount()).isPositive();
-        cluster.waitUntil(() -> cluster.getNode(nodeId).ledShardCount() == 0, 2);
+        cluster.waitUntil(() -> cluster.getNode(nodeId).ledShardCount() == 0, timeoutSeconds);
     }
 
     private static long sumLeaderEpochs(SimulatedCluster cluster) {
@@ -29,11 +34,47 @@ class SlowNodeTest {
                 .sum();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 12000", "60, 6000", "120, 3000", "240, 1500"})
+    void delayMustLastUntilItHasCostMoreThanAMove(long delayMs, long periodMs) {
+        SimulatedCluster cluster = startJob();
+        cluster.runForMs(12_000);
+        long leaderEpochSum = sumLeaderEpochs(cluster);
+        cluster.logNodes.get("log-1").stalledMs = delayMs;
+        cluster.runForMs(periodMs / 2);
+        cluster.logNodes.get("log-1").stalledMs = 0;
+        cluster.runForMs(12_000);
+        assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
+
+        cluster.logNodes.get("log-1").stalledMs = delayMs;
+        waitUntilLeadersLeave(cluster, "log-1", (2 * periodMs / 3 + 500) / 1000.0);
+    }
+
+    @Test
+    void fewDisplacedShardsReturnOnlyIfTheirLeaderLags() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 18);
+        cluster.callAdmin(
+                admin -> admin.createTopic(new AdminRequest.CreateTopic("create-wide", "wide", 72, null, null, null)));
+        cluster.submitJob("job", 3);
+        cluster.runForMs(5_000);
+        cluster.changeNode("log-1", AdminService::drainNode);
+        waitUntilLeadersLeave(cluster, "log-1", 2);
+        cluster.changeNode("log-1", AdminService::undrainNode);
+        cluster.runForMs(60_000);
+        assertThat(cluster.getNode("log-1").ledShardCount()).isZero();
+
+        String busiestId = Collections.max(
+                cluster.logNodes.keySet(),
+                Comparator.comparing(id -> cluster.getNode(id).ledShardCount()));
+        cluster.logNodes.get(busiestId).stalledMs = 15;
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() > 0, 20);
+    }
+
     @Test
     void leadersLeaveASlowLogNodeAndReturnOnlyWhenItAnswersLikeItsPeers() {
         SimulatedCluster cluster = startJob();
         cluster.throttleHost("log-1", 90, 7);
-        waitUntilLeadersLeave(cluster, "log-1");
+        waitUntilLeadersLeave(cluster, "log-1", 12.5);
         long leaderEpochSum = sumLeaderEpochs(cluster);
 
         // Without its leaders' load the node is far less slow.
@@ -52,8 +93,8 @@ class SlowNodeTest {
     @Test
     void leadersLeaveALogNodeWithSlowWritesAndUndrainEndsItsExclusion() {
         SimulatedCluster cluster = startJob();
-        cluster.logNodes.get("log-1").stalledMs = 80;
-        waitUntilLeadersLeave(cluster, "log-1");
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
 
         cluster.runForMs(500);
         cluster.changeNode("log-1", AdminService::undrainNode);
@@ -69,7 +110,7 @@ class SlowNodeTest {
         cluster.runForMs(1_000);
         cluster.getHost("log-3").pauseProcess();
         cluster.runForMs(3_000);
-        cluster.logNodes.get("log-1").stalledMs = 80;
+        cluster.logNodes.get("log-1").stalledMs = 240;
         cluster.runForMs(6_000);
         assertThat(cluster.getNode("log-1").state()).isEqualTo(NodeStatus.State.EXCLUDED);
         int ledShardCount = cluster.getNode("log-1").ledShardCount();
@@ -83,12 +124,12 @@ class SlowNodeTest {
     @Test
     void loadThatSlowsEveryLeaderInTurnExcludesOneNode() {
         SimulatedCluster cluster = startJob();
-        cluster.logNodes.get("log-1").stalledMs = 80;
-        waitUntilLeadersLeave(cluster, "log-1");
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
         long leaderEpochSum = sumLeaderEpochs(cluster);
 
         cluster.logNodes.get("log-1").stalledMs = 0;
-        cluster.logNodes.get("log-2").stalledMs = 80;
+        cluster.logNodes.get("log-2").stalledMs = 240;
         cluster.runForMs(20_000);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
     }
@@ -114,7 +155,7 @@ class SlowNodeTest {
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
 
         followers.forEach(follower -> follower.stalledMs = 0);
-        waitUntilLeadersLeave(cluster, "log-1");
+        waitUntilLeadersLeave(cluster, "log-1", 4.5);
     }
 
     @Test
@@ -122,9 +163,9 @@ class SlowNodeTest {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 8);
         cluster.submitJob("job", 3);
         cluster.runForMs(5_000);
-        cluster.logNodes.get("log-1").stalledMs = 80;
-        cluster.logNodes.get("log-2").stalledMs = 40;
-        waitUntilLeadersLeave(cluster, "log-1");
+        cluster.logNodes.get("log-1").stalledMs = 240;
+        cluster.logNodes.get("log-2").stalledMs = 120;
+        waitUntilLeadersLeave(cluster, "log-1", 2);
     }
 
     @Test
@@ -134,14 +175,14 @@ class SlowNodeTest {
         cluster.logNodes.get("log-1").stalledMs = 120;
         cluster.waitUntil(() -> cluster.getJob("job").committedWatermark() >= 2 * cluster.behavior.backlogEndMs, 20);
         assertThat(sumLeaderEpochs(cluster)).isEqualTo(leaderEpochSum);
-        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() == 0, 4);
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() == 0, 5.5);
     }
 
     @Test
     void verySlowLogNodeIsExcludedDuringABacklog() {
         SimulatedCluster cluster = startJobWithBacklog();
         cluster.logNodes.get("log-1").stalledMs = 240;
-        waitUntilLeadersLeave(cluster, "log-1");
+        waitUntilLeadersLeave(cluster, "log-1", 2);
     }
 
     private static SimulatedCluster startJobWithBacklog() {

@@ -27,17 +27,12 @@ final class DelayHistory {
         return Arrays.stream(listDelaysMs(startMs, 0)).average().orElse(Double.NaN);
     }
 
-    /**
-     * The delay that two thirds of the samples after {@code startMs} reach; 0 if the history does not reach back that
-     * far.
-     */
-    double computeSustainedMs(long startMs) {
+    /** Whether two thirds of the samples after {@code startMs} reach {@code limitMs}, and the history reaches back that far. */
+    boolean isSustained(long startMs, double limitMs) {
         double[] delaysMs = listDelaysMs(startMs, MIN_SUSTAINED_SAMPLE_COUNT);
-        if (delaysMs.length == samples.size() || samples.getLast().timeMs() <= startMs) {
-            return 0;
-        }
-        Arrays.sort(delaysMs);
-        return delaysMs[delaysMs.length / 3];
+        return delaysMs.length < samples.size()
+                && samples.getLast().timeMs() > startMs
+                && Arrays.stream(delaysMs).filter(delayMs -> delayMs < limitMs).count() <= delaysMs.length / 3;
     }
 
     private double[] listDelaysMs(long startMs, int minCount) {

@@ -4,6 +4,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,16 +22,17 @@ public final class SlowNodeDetector {
     /**
      * A node is slow if, for two thirds of {@code periodMs}, its delay reaches {@code limitMs} and
      * {@link #OUTLIER_FACTOR} times the median. If the median reaches {@code limitMs} too, the cluster is overloaded.
+     * Twice the delay needs half the period, down to {@code minPeriodMs}. So every move has the same excess delay to
+     * pay for it. See journal/leader-changes.md.
      *
      * @param probeIntervalMs does not divide the 100 ms period of a CPU quota, so the probes meet all of its phases
      */
-    private record Role(long limitMs, long periodMs, long probeIntervalMs) {}
+    private record Role(long limitMs, long periodMs, long minPeriodMs, long probeIntervalMs) {}
 
-    private static final Role LOG_NODE = new Role(25, 1_500, 77);
-    /** Moving a worker restarts its group, so it takes more evidence than moving a shard's leader. */
-    private static final Role WORKER = new Role(100, 3_000, 223);
+    private static final Role LOG_NODE = new Role(25, 12_000, 1_500, 77);
+    private static final Role WORKER = new Role(100, 3_000, 3_000, 223);
     /** The workers of a slow host reach their limit at different times, and each would cause a restart. */
-    private static final Role WORKER_ON_SLOW_HOST = new Role(50, 1_500, WORKER.probeIntervalMs());
+    private static final Role WORKER_ON_SLOW_HOST = new Role(50, 1_500, 1_500, WORKER.probeIntervalMs());
 
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
@@ -100,16 +102,26 @@ public final class SlowNodeDetector {
 
     /** Leaves out the nodes that are already excluded. */
     private <T extends Session> List<T> listSlowNodes(Collection<T> nodes, Role role) {
-        long startMs = clock.getTimeMs() - role.periodMs();
+        return LongStream.iterate(role.minPeriodMs(), periodMs -> periodMs <= role.periodMs(), periodMs -> 2 * periodMs)
+                .boxed()
+                .flatMap(periodMs -> findSlowNodes(nodes, role, periodMs))
+                .distinct()
+                .toList();
+    }
+
+    private <T extends Session> Stream<T> findSlowNodes(Collection<T> nodes, Role role, long periodMs) {
+        long startMs = clock.getTimeMs() - periodMs;
         // A backlog saturates healthy nodes.
         boolean backlog = workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
-        long limitMs = backlog ? BACKLOG_LIMIT_MS : role.limitMs();
-        double medianMs = computeMedianMs(nodes, startMs);
-        double minDelayMs = Math.max((double) limitMs, OUTLIER_FACTOR * medianMs);
-        return nodes.stream()
+        long limitMs = backlog ? BACKLOG_LIMIT_MS : role.limitMs() * role.periodMs() / periodMs;
+        List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
-                .filter(node -> medianMs < limitMs && node.getDelays().computeSustainedMs(startMs) >= minDelayMs)
+                .filter(node -> node.getDelays().isSustained(startMs, (double) limitMs))
                 .toList();
+        double medianMs = candidates.isEmpty() ? Double.NaN : computeMedianMs(nodes, startMs);
+        return candidates.stream()
+                .filter(node ->
+                        medianMs < role.limitMs() && node.getDelays().isSustained(startMs, OUTLIER_FACTOR * medianMs));
     }
 
     /** The median of the mean delays; NaN, which satisfies no comparison, if fewer than 3 nodes have samples. */

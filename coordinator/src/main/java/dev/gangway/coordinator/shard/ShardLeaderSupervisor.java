@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A shard gets a new leader when its leader is lost, has restarted, has a failed disk, is recovering while another
  * replica is healthy, is far behind, lacks older segments, stalls, is slow, is drained, is excluded or leaves the shard. It returns to its preferred leader once it has been
- * fully replicated for a while, and that node answers as quickly as its peers.
+ * fully replicated for a while, and that node answers as quickly as its peers. While the load is balanced enough, that
+ * takes minutes.
  */
 public final class ShardLeaderSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLeaderSupervisor.class);
@@ -43,6 +44,9 @@ public final class ShardLeaderSupervisor {
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     private static final long CATCH_UP_PERIOD_MS = 5_000;
     private static final long STABLE_PERIOD_MS = 15_000;
+    private static final long BALANCED_STABLE_PERIOD_MS = 600_000;
+    /** The load is balanced enough while at most this share of the shards is not at its preferred leader. */
+    private static final double MAX_DISPLACED_SHARE = 0.125;
     /** More than the heartbeats of replicas that are in sync differ by, and quick for a new leader to copy. */
     private static final long MAX_SUCCESSOR_LAG_BYTES = 32 << 20;
     /** A leader change delays the watermark, so shards that return to their preferred leader do it together. */
@@ -203,6 +207,11 @@ public final class ShardLeaderSupervisor {
         if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)) {
             return;
         }
+        long displacedCount = metadata.getShards().stream()
+                .filter(shard -> !shard.leader().equals(shard.targetReplicas().get(0)))
+                .count();
+        boolean balanced =
+                displacedCount <= MAX_DISPLACED_SHARE * metadata.getShards().size();
         List<Change> changes = new ArrayList<>();
         for (ShardInfo shard : metadata.getShards()) {
             LogSession preferred =
@@ -213,16 +222,24 @@ public final class ShardLeaderSupervisor {
                     && isAcceptableLeader(preferred.getNodeId())
                     && !membership.getSlowNodes().isLagging(preferred)
                     && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
-                    && clock.getTimeMs() - trackShard(shard).stableSinceMs >= STABLE_PERIOD_MS) {
+                    && clock.getTimeMs() - trackShard(shard).stableSinceMs
+                            >= (balanced && !hasLaggingLeader(shard) ? BALANCED_STABLE_PERIOD_MS : STABLE_PERIOD_MS)) {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
             }
         }
         store.proposeChanges(changes);
     }
 
+    private boolean hasLaggingLeader(ShardInfo shard) {
+        LogSession leader = membership.findLiveLogNode(shard.leader());
+        return leader != null && membership.getSlowNodes().isLagging(leader);
+    }
+
     private ShardInfo appointLeader(ShardInfo shard, LogSession leader) {
         LOG.info("Shard {} moves from leader {} to {}", shard.id(), shard.leader(), leader.getNodeId());
-        trackShard(shard).lastWorkingMs = clock.getTimeMs();
+        ShardTimes times = trackShard(shard);
+        times.lastWorkingMs = clock.getTimeMs();
+        times.stableSinceMs = clock.getTimeMs();
         return ShardChanges.appointLeader(shard, leader);
     }
 

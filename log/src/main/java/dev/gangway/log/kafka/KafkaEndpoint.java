@@ -24,8 +24,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 /**
  * Serves the Kafka wire protocol from a {@link PartitionService}.
  *
- * <p>Every API is served in all its stable versions. No response has a leader epoch: no consumer ever sees a record that
- * is later truncated, so it has nothing to validate.
+ * <p>Every API is served in all its stable versions. No batch or offset has a leader epoch: no consumer ever sees a record
+ * that is later truncated, so it has nothing to validate.
  *
  * <p>Thread ownership: the log node's event loop.
  */

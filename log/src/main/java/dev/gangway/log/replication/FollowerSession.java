@@ -15,6 +15,7 @@ final class FollowerSession {
     private final Connection connection;
     private long commitPosition;
     private long joinPosition = Long.MAX_VALUE;
+    private boolean connected = true;
 
     FollowerSession(LocalNode node, Replica replica, Connection connection) {
         this.node = node;
@@ -74,6 +75,15 @@ final class FollowerSession {
 
     long getCommitPosition() {
         return commitPosition;
+    }
+
+    void handleDisconnect() {
+        connected = false;
+        replica.handleSessionEnd(this);
+    }
+
+    boolean isConnected() {
+        return connected;
     }
 
     void close() {

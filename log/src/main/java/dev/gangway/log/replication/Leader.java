@@ -245,7 +245,7 @@ public final class Leader {
         return store.getLog().getEndPosition();
     }
 
-    private void flushEntries() {
+    void flushEntries() {
         if (phase == Phase.CLOSED) {
             return;
         }

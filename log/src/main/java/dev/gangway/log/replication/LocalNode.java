@@ -97,4 +97,10 @@ public final class LocalNode {
         }
         return null;
     }
+
+    /** Whether the coordinators consider the log node alive. */
+    boolean isAlive(String nodeId) {
+        return getTopology().nodes().stream()
+                .anyMatch(info -> info.alive() && info.id().equals(nodeId));
+    }
 }

@@ -112,5 +112,9 @@ public final class PeerHandler implements Connection.Listener {
 
     /** A session outlives its connection, harmlessly, until the next fence replaces it. */
     @Override
-    public void onClose() {}
+    public void onClose() {
+        if (session != null) {
+            session.handleDisconnect();
+        }
+    }
 }

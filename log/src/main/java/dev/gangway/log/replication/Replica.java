@@ -34,6 +34,7 @@ public final class Replica implements ShardLog.Listener {
     private final LocalNode node;
     private final ShardFiles files;
     private final TailRepair tailRepair;
+    private final Handover handover;
     private final Runnable changeListener;
     private ShardInfo shard;
     private RecordedPosition recordedPosition;
@@ -68,6 +69,7 @@ public final class Replica implements ShardLog.Listener {
         this.shard = shard;
         this.files = files;
         tailRepair = new TailRepair(node, this::getShard);
+        handover = new Handover(node.getLoop(), this::setShard);
         recordedPosition = new RecordedPosition(shard.id(), LogPosition.NONE, 0);
         this.segmentBytes = segmentBytes;
         this.healthy = healthy;
@@ -103,6 +105,48 @@ public final class Replica implements ShardLog.Listener {
     }
 
     public void applyAssignment(ShardInfo newShard) {
+        if (isHandingOver()) {
+            handover.deferAppointment(newShard);
+        } else if (!newShard.leader().equals(shard.leader()) && hasWorkingLeader(newShard.leaderEpoch())) {
+            handover.deferAppointment(newShard);
+            if (leader != null) {
+                leader.flushEntries();
+                leader.awaitCommit(committed -> handover.finishHandover());
+                notifyChange();
+            }
+        } else {
+            setShard(newShard);
+        }
+    }
+
+    /** Whether a leader of an epoch below {@code leaderEpoch} can probably commit its last entries. */
+    private boolean hasWorkingLeader(long leaderEpoch) {
+        if (toLeaderEpoch(promisedTerm) >= leaderEpoch) {
+            return false;
+        }
+        return leader != null
+                ? leader.isElected() && leader.getStalledMs() < Handover.TIMEOUT_MS
+                : session != null && session.isConnected() && node.isAlive(shard.leader());
+    }
+
+    void handleSessionEnd(FollowerSession ended) {
+        if (ended == session) {
+            handover.finishHandover();
+        }
+    }
+
+    /** Whether the assignment names a leader whose election waits for the previous one to finish. */
+    public boolean isHandingOver() {
+        return handover.getAppointment() != null;
+    }
+
+    /** Whether this replica leads, is in its election, or starts that after the handover. */
+    public boolean isAppointedLeader() {
+        ShardInfo appointment = handover.getAppointment();
+        return appointment == null ? leader != null : appointment.leader().equals(node.getId());
+    }
+
+    private void setShard(ShardInfo newShard) {
         boolean newEpoch = newShard.leaderEpoch() > shard.leaderEpoch();
         shard = newShard;
         if (newEpoch) {
@@ -164,6 +208,7 @@ public final class Replica implements ShardLog.Listener {
     private void startElection() {
         if (store != null
                 && leader == null
+                && !isHandingOver()
                 && shard.leader().equals(node.getId())
                 && shard.leaderIncarnation() == node.getIncarnation()
                 && promisedTerm >>> ELECTION_COUNT_BITS == shard.leaderEpoch()) {
@@ -262,6 +307,7 @@ public final class Replica implements ShardLog.Listener {
 
     /** The caller then drains the files. */
     public void close() {
+        handover.cancelHandover();
         closeSession();
         unloadStore();
     }

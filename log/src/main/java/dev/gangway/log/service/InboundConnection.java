@@ -92,16 +92,15 @@ final class InboundConnection implements Connection.Listener {
         Shard shard = findInputShard(request.shardId(), request.topologyVersion());
         Leader leader = shard == null ? null : shard.getServingLeader();
         if (shard == null
-                || leader == null
                 || !request.positions().stream()
                         .allMatch(position -> shard.hasPartition(request.topicId(), position.partition()))) {
             responder.sendNotLeader(request.shardId());
-            return;
-        }
-        if (shard.getInfo().kind() == TopicKind.OUTPUT) {
+        } else if (shard.getInfo().kind() == TopicKind.INPUT) {
+            shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
+        } else if (leader != null) {
             InputRequests.fetchRows(leader, request, responder);
         } else {
-            shard.getWaitingRequests().submitRequest(new InputFetch(node.getLoop(), shard, request, responder));
+            responder.sendNotLeader(request.shardId());
         }
     }
 
@@ -121,7 +120,7 @@ final class InboundConnection implements Connection.Listener {
     private @Nullable Shard findInputShard(int shardId, long topologyVersion) {
         Shard shard = shards.findShard(shardId);
         return shard != null
-                        && (shard.getInputWriter() != null || shard.getInfo().kind() == TopicKind.OUTPUT)
+                        && shard.getInfo().kind() != TopicKind.CHANGELOG
                         && node.getTopology().version() >= topologyVersion
                 ? shard
                 : null;

@@ -7,7 +7,7 @@ import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's read of an input shard. It waits until the committed clock has reached the requested time, or a record has arrived. */
+/** A worker's read of an input shard. It waits while this node is being elected, and until the committed clock has reached the requested time, or a record has arrived. */
 final class InputFetch implements WaitingRequests.Request {
     private final EventLoop loop;
     private final Shard shard;
@@ -26,6 +26,10 @@ final class InputFetch implements WaitingRequests.Request {
     public boolean tryComplete() {
         Leader leader = shard.getServingLeader();
         if (leader == null) {
+            if (shard.isBecomingLeader()) {
+                cancelTimer();
+                return false;
+            }
             rejectRequest();
         } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs()
                 || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
@@ -58,6 +62,7 @@ final class InputFetch implements WaitingRequests.Request {
     private void cancelTimer() {
         if (clockTimer != null) {
             clockTimer.cancel();
+            clockTimer = null;
         }
     }
 

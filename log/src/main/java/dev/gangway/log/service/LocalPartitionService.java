@@ -74,6 +74,18 @@ final class LocalPartitionService implements PartitionService {
 
     private void produceToShard(long connectionId, int topicId, int shardId, List<ProducedBatch> batches) {
         Shard shard = shards.findShard(shardId);
+        if (shard != null && shard.isBecomingLeader()) {
+            // The producer's other batches wait behind these, as they would after a refusal.
+            reportRefusal(topicId, batches, Status.NOT_LEADER);
+            shard.getWaitingRequests()
+                    .submitRequest(new QueuedProduce(
+                            node, shard, batches, () -> appendOrRefuse(connectionId, topicId, shard, batches)));
+        } else {
+            appendOrRefuse(connectionId, topicId, shard, batches);
+        }
+    }
+
+    private void appendOrRefuse(long connectionId, int topicId, @Nullable Shard shard, List<ProducedBatch> batches) {
         Leader leader = shard == null ? null : shard.getServingLeader();
         InputWriter writer = shard == null ? null : shard.getInputWriter();
         if (shard == null
@@ -94,6 +106,11 @@ final class LocalPartitionService implements PartitionService {
     }
 
     private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {
+        reportRefusal(topicId, batches, status);
+        batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
+    }
+
+    private void reportRefusal(int topicId, List<ProducedBatch> batches, Status status) {
         long nowMs = node.getLoop().getCurrentTimeMs();
         long createdMs = batches.stream()
                 .map(ProducedBatch::data)
@@ -101,7 +118,6 @@ final class LocalPartitionService implements PartitionService {
                 .reduce(nowMs, Math::min);
         long ageMs = Math.min(nowMs - Math.max(0, createdMs), FaultReport.MAX_DELAY_MS);
         services.reportRefusal(new NodeReport.Refusal(topicId, status == Status.NO_SPACE, ageMs));
-        batches.forEach(batch -> batch.callback().accept(InputWriter.createRefusal(status)));
     }
 
     @Override

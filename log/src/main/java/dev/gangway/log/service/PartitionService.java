@@ -21,7 +21,7 @@ public interface PartitionService {
 
     /**
      * Appends one request's record batches to an input topic, and answers each once a majority has synced it. The
-     * caller has validated structure and checksum, and keeps ownership of the batches, which are not read after the
+     * caller has validated structure and checksum, and keeps ownership of the batches, which the service retains if it needs them after the
      * call. The service checks the sequence number, and sets offset, append time, flags and checksum.
      *
      * @param connectionId identifies the producer if a batch has no producer id

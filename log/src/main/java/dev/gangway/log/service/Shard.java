@@ -82,8 +82,12 @@ final class Shard {
 
     private void handleChange() {
         Leader leader = replica.getLeader();
-        Leader elected =
-                leader != null && leader.isElected() && services.clock().isReady() ? leader : null;
+        Leader elected = leader != null
+                        && leader.isElected()
+                        && !replica.isHandingOver()
+                        && services.clock().isReady()
+                ? leader
+                : null;
         leaderResponsive = elected != null && elected.isResponsive();
         if (elected != electedLeader) {
             electedLeader = elected;
@@ -159,7 +163,7 @@ final class Shard {
 
     /** Whether this node is in an election that will probably finish soon. */
     boolean isBecomingLeader() {
-        return electedLeader == null && replica.getLeader() != null;
+        return electedLeader == null && replica.isAppointedLeader();
     }
 
     /** Whether this is an input shard that accepts batches, space permitting, and commits them. */

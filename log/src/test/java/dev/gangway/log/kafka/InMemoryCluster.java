@@ -44,6 +44,7 @@ final class InMemoryCluster {
     volatile boolean failingOver;
     private final List<Boolean> producerCloses = new ArrayList<>();
     private LogTopology topology;
+    private long topologyVersion;
     private int nextTopicId = 1;
     private int readCount;
 
@@ -92,7 +93,7 @@ final class InMemoryCluster {
         List<ShardInfo> shards = topics.stream()
                 .map(topic -> new ShardInfo(topic.id(), topic.kind(), 0, replicas, leader, 0, 0, List.of(), List.of()))
                 .toList();
-        topology = new LogTopology("test-cluster", 0, List.copyOf(nodes), List.copyOf(topics), shards);
+        topology = new LogTopology("test-cluster", ++topologyVersion, List.copyOf(nodes), List.copyOf(topics), shards);
         topics.forEach(topic -> shardListeners.forEach(listener -> listener.accept(topic.id())));
     }
 

@@ -79,6 +79,52 @@ class WireProtocolTest {
     }
 
     @Test
+    void refusalsNameTheNextLeaderWithAHigherEpoch() {
+        RawClient client = connectClient();
+        client.sendRequest(new MetadataRequestData().setTopics(null), 12);
+        client.sendRequest(createFetch(), 16);
+        waitForResponses(client, 1);
+        int previousEpoch = client.takeResponse(MetadataResponseData.class)
+                .topics()
+                .find("events")
+                .partitions()
+                .get(0)
+                .leaderEpoch();
+        assertThat(previousEpoch).isNotNegative();
+
+        simulator.runFor(Duration.ofMillis(10));
+        cluster.addNode("next", new Address("next", 9093), clientEnvironment.loop());
+        cluster.setAlive(0, false);
+        waitForResponses(client, 1);
+        FetchResponseData fetched = client.takeResponse(FetchResponseData.class);
+        assertThat(fetched.nodeEndpoints().find(1).port()).isEqualTo(9093);
+        assertThat(fetched.responses().get(0).partitions()).allSatisfy(partition -> {
+            assertThat(partition.currentLeader().leaderId()).isEqualTo(1);
+            assertThat(partition.currentLeader().leaderEpoch()).isGreaterThan(previousEpoch);
+        });
+
+        client.sendRequest(createProduce(-1, 0, 10), 10);
+        waitForResponses(client, 1);
+        ProduceResponseData produced = client.takeResponse(ProduceResponseData.class);
+        assertThat(produced.nodeEndpoints().find(1).host()).isEqualTo("next");
+        ProduceResponseData.LeaderIdAndEpoch hint = produced.responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .get(0)
+                .currentLeader();
+        assertThat(hint.leaderId()).isEqualTo(1);
+        assertThat(hint.leaderEpoch()).isGreaterThan(previousEpoch);
+
+        client.sendRequest(createProduce(-1, 0, 10), 9);
+        client.sendRequest(createFetch(), 11);
+        waitForResponses(client, 2);
+        assertThat(client.takeResponse(ProduceResponseData.class).nodeEndpoints())
+                .isEmpty();
+        assertThat(client.takeResponse(FetchResponseData.class).nodeEndpoints()).isEmpty();
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() {
         RawClient client = connectClient();
         for (int index = 0; index < 3000; index++) {

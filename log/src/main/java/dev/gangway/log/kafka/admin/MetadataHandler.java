@@ -38,6 +38,8 @@ public final class MetadataHandler {
 
     /** The first version of a Metadata response in which a topic's name may be null. */
     private static final int NULL_NAME_VERSION = 12;
+    /** Older clients use no leader hints, and some keep a partition's epoch when the topic id changes. */
+    private static final int LEADER_EPOCH_VERSION = 12;
 
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -137,8 +139,9 @@ public final class MetadataHandler {
         if (request.getBody().includeTopicAuthorizedOperations()) {
             result.setTopicAuthorizedOperations(AuthorizedOperations.encodeForTopic(request, topic));
         }
+        int leaderEpoch = request.getVersion() >= LEADER_EPOCH_VERSION ? view.getLeaderEpoch() : -1;
         for (int partition = 0; partition < topic.partitionCount(); partition++) {
-            result.partitions().add(describePartition(view, topic, partition));
+            result.partitions().add(describePartition(view, topic, partition).setLeaderEpoch(leaderEpoch));
         }
         return result;
     }

@@ -30,7 +30,7 @@ public final class FetchHandler {
     }
 
     public void handleFetch(KafkaRequest<FetchRequestData> request) {
-        PendingFetch fetch = new PendingFetch(request, service, views.getView(), budget, pendingFetches::remove);
+        PendingFetch fetch = new PendingFetch(request, service, views, budget, pendingFetches::remove);
         pendingFetches.add(fetch);
         long waitMs = request.getBody().minBytes() <= 0
                 ? 0

@@ -1,6 +1,7 @@
 package dev.gangway.log.kafka.fetch;
 
 import dev.gangway.log.kafka.topology.ClusterView;
+import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
@@ -9,6 +10,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.ReadResult;
 import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.MemoryRecords;
@@ -40,6 +43,7 @@ final class PendingFetch {
     private static final int MAX_RESPONSE_BYTES = 32 << 20;
     private static final int MIN_READ_BYTES = 64 << 10;
     private static final int MAX_CONCURRENT_READS = 32;
+    private static final int LEADER_HINT_VERSION = 16;
 
     private enum State {
         WAITING,
@@ -49,6 +53,7 @@ final class PendingFetch {
 
     private final KafkaRequest<FetchRequestData> request;
     private final PartitionService service;
+    private final ClusterViewCache views;
     private final ClusterView view;
     private final ResponseBudget budget;
     private final Consumer<PendingFetch> answerListener;
@@ -71,12 +76,13 @@ final class PendingFetch {
     PendingFetch(
             KafkaRequest<FetchRequestData> request,
             PartitionService service,
-            ClusterView view,
+            ClusterViewCache views,
             ResponseBudget budget,
             Consumer<PendingFetch> answerListener) {
         this.request = request;
         this.service = service;
-        this.view = view;
+        this.views = views;
+        view = views.getView();
         this.budget = budget;
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
@@ -220,6 +226,9 @@ final class PendingFetch {
                 timer.cancel();
             }
             answerListener.accept(this);
+            if (request.getVersion() >= LEADER_HINT_VERSION) {
+                partitions.forEach(this::addLeaderHint);
+            }
             request.sendResponse(response, referencedBytes);
         } else if (changedWhileReading) {
             startRound();
@@ -234,6 +243,26 @@ final class PendingFetch {
         partition.result.setErrorCode(error.code());
         boolean takingOver = error == Errors.NOT_LEADER_OR_FOLLOWER && view.isAppointedLeader(partition.shardId);
         answerDue |= error != Errors.NONE && !takingOver;
+    }
+
+    /** The client then fetches from the new leader without waiting for its next Metadata response. */
+    private void addLeaderHint(Partition partition) {
+        if (partition.result.errorCode() != Errors.NOT_LEADER_OR_FOLLOWER.code()) {
+            return;
+        }
+        ClusterView currentView = views.getView();
+        LogNodeInfo leader = currentView.findRemoteLeader(partition.shardId);
+        if (leader == null) {
+            return;
+        }
+        partition.result.currentLeader().setLeaderId(leader.brokerId()).setLeaderEpoch(currentView.getLeaderEpoch());
+        if (response.nodeEndpoints().find(leader.brokerId()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.brokerId())
+                            .setHost(leader.kafkaAddress().host())
+                            .setPort(leader.kafkaAddress().port()));
+        }
     }
 
     private void setError(PartitionData result, Errors error) {

@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.produce;
 
+import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
@@ -8,6 +9,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.ProducedBatch;
 import dev.gangway.log.service.PartitionService.Status;
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Role;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceHandler {
     public static final String NO_TRANSACTIONS_MESSAGE =
             "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
+
+    private static final int LEADER_HINT_VERSION = 10;
 
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -76,6 +81,11 @@ public final class ProduceHandler {
                     checkWritable(request, topic.topicId(), info, partition.index());
                     batches.add(new ProducedBatch(partition.index(), validateBatch(request, partition), produced -> {
                         copyResult(produced, result);
+                        if (result.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()
+                                && info != null
+                                && request.getVersion() >= LEADER_HINT_VERSION) {
+                            addLeaderHint(response, result, info.findShardId(result.index()));
+                        }
                         countdown.completePart();
                     }));
                     countdown.addPart();
@@ -127,6 +137,23 @@ public final class ProduceHandler {
             response.setBaseOffset(result.baseOffset()).setLogAppendTimeMs(result.appendTimeMs());
         } else if (result.status() == Status.NO_SPACE) {
             response.setErrorMessage("the log's disks have no more space for this topic; retry later");
+        }
+    }
+
+    /** A client that learns of a new leader this way retries there without a backoff. */
+    private void addLeaderHint(ProduceResponseData response, PartitionProduceResponse result, int shardId) {
+        ClusterView view = views.getView();
+        LogNodeInfo leader = view.findRemoteLeader(shardId);
+        if (leader == null) {
+            return;
+        }
+        result.currentLeader().setLeaderId(leader.brokerId()).setLeaderEpoch(view.getLeaderEpoch());
+        if (response.nodeEndpoints().find(leader.brokerId()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.brokerId())
+                            .setHost(leader.kafkaAddress().host())
+                            .setPort(leader.kafkaAddress().port()));
         }
     }
 

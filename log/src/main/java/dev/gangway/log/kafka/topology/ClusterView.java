@@ -22,6 +22,7 @@ public final class ClusterView {
     private final String localNodeId;
     private final String clusterId;
     private final long clusterHash;
+    private final int leaderEpoch;
     private final Map<String, TopicInfo> topicsByName = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, ShardInfo> shards = new HashMap<>();
@@ -32,6 +33,7 @@ public final class ClusterView {
         this.localNodeId = localNodeId;
         clusterId = topology.clusterId();
         clusterHash = createTopicUuid(clusterId, 0).getMostSignificantBits();
+        leaderEpoch = (int) Math.min(topology.version(), Integer.MAX_VALUE);
         for (TopicInfo topic : topology.topics()) {
             if (topic.kind() != TopicKind.CHANGELOG) {
                 topicsByName.put(topic.name(), topic);
@@ -101,6 +103,21 @@ public final class ClusterView {
     public boolean isAppointedLeader(int shardId) {
         ShardInfo shard = shards.get(shardId);
         return shard != null && shard.leader().equals(localNodeId);
+    }
+
+    /**
+     * Kafka's leader epoch of every partition. Clients only compare it with the last one that they saw for the topic's
+     * name. It is the topology's version, which unlike a shard's epoch also grows when a topic is deleted and created.
+     */
+    public int getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    /** The leader that a refusal names to the client (KIP-951); null if that is this node, or is not alive. */
+    public @Nullable LogNodeInfo findRemoteLeader(int shardId) {
+        ShardInfo shard = shards.get(shardId);
+        LogNodeInfo leader = shard == null ? null : nodes.get(shard.leader());
+        return leader != null && leader.alive() && !isLocal(leader) ? leader : null;
     }
 
     public @Nullable LogNodeInfo findNode(String nodeId) {
