@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Timestamps every new row of a job's unique and count topics with stock consumers. It shares nothing with the recount,
@@ -37,7 +38,7 @@ public final class LatencyMonitor implements AutoCloseable {
     private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final AtomicLong maxGcPauseMs = new AtomicLong();
-    private InputFloor inputFloor = new InputFloor(0, 0);
+    private @Nullable InputFloor inputFloor;
     private volatile boolean isStopping;
 
     /** Returns once every consumer is positioned at the end of its partitions. */
@@ -54,9 +55,14 @@ public final class LatencyMonitor implements AutoCloseable {
                     consumersPerTopic,
                     consumer -> consumeRows(consumer, job.createTimeDecoder(topic), latency));
         }
-        inputFloor = new InputFloor(job.source().maxOutOfOrdernessMs(), warmUpMs);
-        startTopicConsumers(consumers, job.source().topic(), consumersPerTopic, this::consumeInput);
         tasks.add(CompletableFuture.runAsync(this::sampleGcPauses, executor));
+    }
+
+    /** Also consumes the input, for its floor. Returns once every consumer is positioned at the end of its partitions. */
+    public void startInputConsumers(Consumers consumers, Job job, int consumerCount, long warmUpMs) {
+        var floor = new InputFloor(job.source().maxOutOfOrdernessMs(), warmUpMs);
+        inputFloor = floor;
+        startTopicConsumers(consumers, job.source().topic(), consumerCount, consumer -> consumeInput(consumer, floor));
     }
 
     private void startTopicConsumers(
@@ -90,7 +96,7 @@ public final class LatencyMonitor implements AutoCloseable {
         tasks.forEach(CompletableFuture::join);
         return new LatencyReport(
                 topics.stream().map(TopicLatency::createReport).toList(),
-                inputFloor.createReport(),
+                inputFloor == null ? null : inputFloor.createReport(),
                 timeline.measureRecoveries(faults),
                 maxGcPauseMs.get());
     }
@@ -114,7 +120,7 @@ public final class LatencyMonitor implements AutoCloseable {
         }
     }
 
-    private void consumeInput(Consumer<byte[], byte[]> consumer) {
+    private void consumeInput(Consumer<byte[], byte[]> consumer, InputFloor floor) {
         try (consumer) {
             while (!isStopping && !consumer.assignment().isEmpty()) {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
@@ -123,7 +129,7 @@ public final class LatencyMonitor implements AutoCloseable {
                 for (ConsumerRecord<byte[], byte[]> record : records) {
                     if (record.timestamp() != appendTimeMs) {
                         appendTimeMs = record.timestamp();
-                        inputFloor.recordDelivery(appendTimeMs, receiveTimeMs);
+                        floor.recordDelivery(appendTimeMs, receiveTimeMs);
                     }
                 }
             }

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Latency, stall and catch-up as an outside consumer saw them.
  *
- * @param inputFloor the latency at which a consumer of the input could have computed a row
+ * @param inputFloor the latency at which a consumer of the input could have computed a row; null if not measured
  * @param maxGcPauseMs the longest time that this process spent in garbage collection pauses within 100 ms
  */
-public record LatencyReport(List<Topic> topics, Percentiles inputFloor, List<Recovery> faults, long maxGcPauseMs) {
+public record LatencyReport(
+        List<Topic> topics, @Nullable Percentiles inputFloor, List<Recovery> faults, long maxGcPauseMs) {
     public record Percentiles(long rowCount, long p50Ms, long p99Ms, long p999Ms, long maxMs) {
         static Percentiles fromHistogram(Histogram histogram) {
             return new Percentiles(

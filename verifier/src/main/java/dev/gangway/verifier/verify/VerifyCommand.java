@@ -84,6 +84,11 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--latency-consumers", defaultValue = "1", description = "Latency consumers per topic.")
     private int consumersPerTopic;
 
+    @Option(
+            names = "--no-input-floor",
+            description = "Does not consume the input for its floor. Of several --share processes, one needs to.")
+    private boolean skipsInputFloor;
+
     @Option(names = "--fault", paramLabel = "'EPOCH_MS [LABEL]'", description = "The time of a fault; repeatable.")
     private List<String> faultLines = new ArrayList<>();
 
@@ -145,6 +150,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 LatencyMonitor monitor = new LatencyMonitor()) {
             if (measuresLatency) {
                 monitor.startConsumers(consumers, job, consumersPerTopic, warmUpMs);
+                if (!skipsInputFloor) {
+                    monitor.startInputConsumers(consumers, job, consumersPerTopic, warmUpMs);
+                }
             }
             if (progressIntervalMs > 0) {
                 var unused = progressTimer.scheduleAtFixedRate(

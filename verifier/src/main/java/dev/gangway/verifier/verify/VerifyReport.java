@@ -78,7 +78,9 @@ record VerifyReport(
                         .append(System.lineSeparator());
             }
         }
-        text.append(formatPercentiles("input floor", latency.inputFloor())).append(System.lineSeparator());
+        if (latency.inputFloor() != null) {
+            text.append(formatPercentiles("input floor", latency.inputFloor())).append(System.lineSeparator());
+        }
         for (LatencyReport.Recovery fault : latency.faults()) {
             text.append(String.format(
                     "%s: stall %,d ms, catch-up %,d ms%n", fault.label(), fault.stallMs(), fault.catchUpMs()));
