@@ -7,6 +7,7 @@ import dev.gangway.cli.cluster.NodeCommand;
 import dev.gangway.cli.command.ErrorReporter;
 import dev.gangway.cli.command.Help;
 import dev.gangway.cli.command.NativeLibraries;
+import dev.gangway.cli.command.StandardOutput;
 import dev.gangway.cli.demo.DemoCommand;
 import dev.gangway.cli.job.JobCommand;
 import dev.gangway.cli.tls.TlsCommand;
@@ -55,7 +56,7 @@ public final class GangwayMain {
 
     public static void main(String[] arguments) {
         NativeLibraries.selectDirectory();
-        System.exit(createCommandLine(arguments).execute(arguments));
+        System.exit(createCommandLine(arguments).setOut(new StandardOutput()).execute(arguments));
     }
 
     /** Registers only the command that {@code arguments} name, since reflecting on all of them is slow. */

@@ -1,18 +1,23 @@
 package dev.gangway.cli.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.LineNumberReader;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
-import org.yaml.snakeyaml.reader.UnicodeReader;
+import org.apache.commons.io.input.ReaderInputStream;
 
 /** Opens a user's data file: UTF-8, or UTF-16 with a byte order mark, and optionally gzip. */
 public final class TextInput {
     private static final int MAGIC_BYTES = 8;
+    private static final int GZIP_BUFFER_BYTES = 64 << 10;
+    private static final String UTF_8_BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
     private static final String GZIP_MAGIC = "\u001f\u008b";
     private static final Map<String, String> FORMATS_BY_MAGIC = Map.of(
             "PK\u0003\u0004", "a zip archive or an Excel workbook",
@@ -28,14 +33,22 @@ public final class TextInput {
 
     private TextInput() {}
 
-    /** Throws a usage error that names the format if {@code stream} has a known one that is not text. */
+    /** Like {@link #openUtf8Stream}. A read throws {@link java.nio.charset.CharacterCodingException} for invalid text. */
     public static LineNumberReader openReader(InputStream stream, String name) throws IOException {
+        return new LineNumberReader(new InputStreamReader(openUtf8Stream(stream, name), UTF_8.newDecoder()));
+    }
+
+    /**
+     * Returns the text without its byte order mark. UTF-8 is not validated. Throws a usage error that names the format if
+     * {@code stream} has a known one that is not text.
+     */
+    public static InputStream openUtf8Stream(InputStream stream, String name) throws IOException {
         InputStream input = new BufferedInputStream(stream);
         input.mark(MAGIC_BYTES);
         String magic = new String(input.readNBytes(MAGIC_BYTES), ISO_8859_1);
         input.reset();
         if (magic.startsWith(GZIP_MAGIC)) {
-            return openReader(new GZIPInputStream(input), name);
+            return openUtf8Stream(new GZIPInputStream(input, GZIP_BUFFER_BYTES), name);
         }
         FORMATS_BY_MAGIC.forEach((prefix, format) -> {
             if (magic.startsWith(prefix)) {
@@ -46,6 +59,13 @@ public final class TextInput {
         if (magic.matches("(?s)([^\0]\0){4}|(\0[^\0]){4}")) {
             throw CommandException.createUsageError(name + " is UTF-16 without a byte order mark; save it as UTF-8");
         }
-        return new LineNumberReader(new UnicodeReader(input));
+        if (magic.startsWith("\u00ff\u00fe") || magic.startsWith("\u00fe\u00ff")) {
+            return ReaderInputStream.builder()
+                    .setReader(new InputStreamReader(input, StandardCharsets.UTF_16.newDecoder()))
+                    .setCharset(UTF_8)
+                    .get();
+        }
+        input.skipNBytes(magic.startsWith(UTF_8_BYTE_ORDER_MARK) ? UTF_8_BYTE_ORDER_MARK.length() : 0);
+        return input;
     }
 }

@@ -3,14 +3,13 @@ package dev.gangway.cli.run;
 import static dev.gangway.cli.command.Help.EXAMPLE;
 
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.cli.command.StandardOutput;
 import dev.gangway.protocol.job.JobFileException;
 import dev.gangway.protocol.job.JobFileParser;
 import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,37 +40,30 @@ public final class RunCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Has no effect: the output is always JSON.")
     boolean json;
 
+    @Option(
+            names = "--temp-dir",
+            paramLabel = "DIR",
+            defaultValue = "${env:TMPDIR:-${sys:java.io.tmpdir}}",
+            description = "Where a large input is sorted. Default: $$TMPDIR, or else /tmp.")
+    private Path temporaryDirectory;
+
     @Override
     public Integer call() throws IOException, JobFileException {
-        JobSpec job = LocalStages.createLocalJob(JobFileParser.parseJobFile(jobFile));
+        JobSpec job = JobFileParser.parseJobFile(jobFile);
+        PrintWriter stdout = spec.commandLine().getOut();
         try {
-            runJob(job);
+            RunResources resources = RunResources.createForHost(temporaryDirectory);
+            for (String warning :
+                    LocalJob.runJob(job, inputFile, resources, lines -> StandardOutput.writeLines(stdout, lines))) {
+                spec.commandLine().getErr().println("gangway: " + inputFile + ": " + warning);
+            }
         } catch (InputFileException error) {
             throw CommandException.createUsageError(inputFile + ": " + error.getMessage());
         } catch (OutOfMemoryError error) {
-            throw CommandException.createFailure(inputFile + " does not fit in memory; raise the heap with"
-                    + " GANGWAY_JAVA_OPTIONS=-Xmx..., or submit the job to a cluster with source.mode: backfill");
+            throw CommandException.createFailure(
+                    "the heap is too small for the ids and windows of " + inputFile
+                            + "; raise it with GANGWAY_JAVA_OPTIONS=-Xmx..., or submit the job to a cluster with source.mode: backfill");
         }
         return 0;
-    }
-
-    private void runJob(JobSpec job) throws IOException {
-        PrintWriter stdout = spec.commandLine().getOut();
-        RowPrinter printer = new RowPrinter(job, stdout);
-        LocalStages stages = new LocalStages(job, printer);
-        LocalSource source = new LocalSource(job, stages.getEventSink());
-        InputFile.readRows(inputFile, job, source);
-        if (!source.hasEvents()) {
-            source.requireValidRows();
-        }
-
-        source.requireEpochTimes();
-        stages.writeRows();
-        stdout.flush();
-        List<String> warnings = new ArrayList<>(source.listWarnings());
-        warnings.addAll(printer.listWarnings());
-        for (String warning : warnings) {
-            spec.commandLine().getErr().println("gangway: " + inputFile + ": " + warning);
-        }
     }
 }

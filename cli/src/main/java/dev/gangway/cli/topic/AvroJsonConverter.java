@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.protocol.job.AvroSchemas;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -141,14 +142,27 @@ final class AvroJsonConverter {
     private static GenericRecord convertRecord(JsonNode json, Schema schema, String parentField) {
         GenericRecord record = new GenericData.Record(schema);
         for (Schema.Field field : schema.getFields()) {
-            JsonNode value = json.path(field.name());
-            record.put(
-                    field.pos(),
-                    value.isMissingNode() && field.hasDefaultValue()
-                            ? GenericData.get().getDefaultValue(field)
-                            : convertToDatum(value, field.schema(), parentField + "." + field.name()));
+            record.put(field.pos(), convertField(json.path(field.name()), field, parentField));
         }
         return record;
+    }
+
+    private static @Nullable Object convertField(JsonNode value, Schema.Field field, String parentField) {
+        return value.isMissingNode() && field.hasDefaultValue()
+                ? GenericData.get().getDefaultValue(field)
+                : convertToDatum(value, field.schema(), parentField + "." + field.name());
+    }
+
+    /** The encoding of one field of a record. {@code value} is a missing node if the record lacks it. */
+    static byte[] encodeField(JsonNode value, Schema.Field field) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            new GenericDatumWriter<>(field.schema())
+                    .write(convertField(value, field, ""), EncoderFactory.get().directBinaryEncoder(bytes, null));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return bytes.toByteArray();
     }
 
     /** Branches from which the value reads back with the same JSON type and text come first. */

@@ -103,7 +103,7 @@ final class AvroScalars {
     }
 
     /** The shortest decimal that converts to {@code value}, which {@code toString} does not always give in JDK 17. */
-    private static String formatNumber(Number value) {
+    static String formatNumber(Number value) {
         return value instanceof Float
                 ? NumberOutput.toString(value.floatValue(), true)
                 : NumberOutput.toString(value.doubleValue(), true);

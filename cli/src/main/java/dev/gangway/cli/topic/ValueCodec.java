@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.AvroSchemas;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} whose message does not contain it.
  */
 public final class ValueCodec {
-    private final ObjectMapper mapper = new ObjectMapper()
+    private static final ObjectMapper MAPPER = new ObjectMapper()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
     private final @Nullable AvroJsonConverter avro;
@@ -73,8 +74,8 @@ public final class ValueCodec {
     /** Copies each token as it is written: a tree would change -0.0, 1e3 and repeated names. */
     private String compactText(byte[] value) {
         StringWriter text = new StringWriter();
-        try (JsonParser parser = mapper.createParser(value);
-                JsonGenerator generator = mapper.createGenerator(text)) {
+        try (JsonParser parser = MAPPER.createParser(value);
+                JsonGenerator generator = MAPPER.createGenerator(text)) {
             while (parser.nextToken() != null) {
                 if (parser.currentToken().isNumeric()) {
                     generator.writeNumber(parser.getText());
@@ -98,15 +99,21 @@ public final class ValueCodec {
         return avro == null ? parseObject(value) : avro.decodeAvro(value);
     }
 
-    private JsonNode parseObject(byte[] text) {
-        try (JsonParser parser = new ExactNumberParser(mapper.createParser(text))) {
-            JsonNode object = mapper.readTree(parser);
-            if (object != null && object.isObject()) {
-                return object;
-            }
+    private static JsonNode parseObject(byte[] text) {
+        JsonNode object = parseJson(text);
+        if (!object.isObject()) {
+            throw new IllegalArgumentException("the value is not a JSON object");
+        }
+        return object;
+    }
+
+    /** Returns a missing node for blank text. */
+    static JsonNode parseJson(byte[] text) {
+        try (JsonParser parser = new ExactNumberParser(MAPPER.createParser(text))) {
+            JsonNode json = MAPPER.readTree(parser);
+            return json == null ? MissingNode.getInstance() : json;
         } catch (IOException error) {
             throw new IllegalArgumentException("the value is not valid JSON", error);
         }
-        throw new IllegalArgumentException("the value is not a JSON object");
     }
 }

@@ -9,8 +9,8 @@ import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;
-import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.ReleasedRecords;
+import dev.gangway.operators.state.StageInput;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class DeduplicateOperator implements StageOperator {
 
     @Override
     public void processRecords(
-            int keyGroup, PendingRecords input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
+            int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
         IdSet ids = ((DeduplicateKeyGroup) Objects.requireNonNull(state, "state")).ids;
         rowWriter.start(rows, keyGroup, 0);
         changelogWriter.start(changelog, keyGroup);

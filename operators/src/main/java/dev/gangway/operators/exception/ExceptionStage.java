@@ -11,8 +11,8 @@ import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.ReleasedRecords;
+import dev.gangway.operators.state.StageInput;
 import dev.gangway.protocol.job.JobSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +45,7 @@ public final class ExceptionStage implements Stage {
 
         @Override
         public void processRecords(
-                int keyGroup,
-                PendingRecords input,
-                @Nullable KeyGroupState state,
-                BatchSink changelog,
-                BatchSink rows) {
+                int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
             rowWriter.start(rows, keyGroup, 0);
             while (input.releaseNext(released)) {
                 for (int index = 0; index < released.getRecordCount(); index++) {

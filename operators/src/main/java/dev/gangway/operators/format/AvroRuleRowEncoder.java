@@ -47,12 +47,7 @@ final class AvroRuleRowEncoder extends RuleRowEncoder {
             row.writeZigzag(content.length);
             row.writeBytes(content);
         } else {
-            // The shortest two's complement form, big-endian.
-            int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
-            row.writeZigzag(byteCount);
-            int start = row.getLength();
-            row.writeLong(Long.reverseBytes(unscaled << (Long.SIZE - Byte.SIZE * byteCount)));
-            row.truncate(start + byteCount);
+            row.writeAvroDecimal(unscaled);
         }
     }
 

@@ -77,6 +77,21 @@ public final class ByteWriter {
         length = Decimals.putDecimal(array, length, value);
     }
 
+    /** Writes the plain text of {@code unscaled / 10^scale}, with {@code scale} decimal places. */
+    public void writeDecimal(long unscaled, int scale) {
+        ensureRemaining(Decimals.MAX_BYTES + scale + 2);
+        length = Decimals.putScaledDecimal(array, length, unscaled, scale);
+    }
+
+    /** Writes the length and the shortest big-endian two's complement form of {@code unscaled}, as an Avro decimal has. */
+    public void writeAvroDecimal(long unscaled) {
+        int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
+        ensureRemaining(1 + Long.BYTES);
+        array[length] = (byte) (2 * byteCount);
+        Bytes.putLongBigEndian(array, length + 1, unscaled << (Long.SIZE - Byte.SIZE * byteCount));
+        length += 1 + byteCount;
+    }
+
     private void ensureRemaining(int byteCount) {
         if (byteCount > array.length - length) {
             growArray(byteCount);

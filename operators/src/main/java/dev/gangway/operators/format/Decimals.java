@@ -21,6 +21,24 @@ final class Decimals {
         return offset + Long.BYTES - zeroCount;
     }
 
+    /** Like {@link #putDecimal}, for {@code unscaled / 10^scale}. It may write {@code scale + 2} bytes more. */
+    static int putScaledDecimal(byte[] array, int offset, long unscaled, int scale) {
+        int end = putDecimal(array, offset, unscaled);
+        if (scale == 0) {
+            return end;
+        }
+        int firstDigit = unscaled < 0 ? offset + 1 : offset;
+        int point = Math.max(end - scale, firstDigit + 1);
+        for (int target = point + scale; target > point; target--) {
+            array[target] = end > firstDigit ? array[--end] : (byte) '0';
+        }
+        if (end == firstDigit) {
+            array[firstDigit] = '0';
+        }
+        array[point] = '.';
+        return point + 1 + scale;
+    }
+
     private static int putLargeDecimal(byte[] array, int offset, long value) {
         // Dividing first covers Long.MIN_VALUE, whose magnitude is not a long.
         long upper = value / DIGIT_GROUP;

@@ -40,9 +40,10 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
 
     @Override
     void writeNumber(int fieldIndex, RowLayout.Result result, FieldValue value, ByteWriter row) {
-        long unscaled = result.scale() == 0 ? value.toUnscaled(0) : FieldValue.NO_NUMBER;
+        long unscaled = value.toUnscaled(result.scale());
         if (unscaled != FieldValue.NO_NUMBER) {
-            writeLong(fieldIndex, unscaled, row);
+            row.writeBytes(prefixes[fieldIndex]);
+            row.writeDecimal(unscaled, result.scale());
         } else {
             byte[] text = value.toBigDecimal().toPlainString().getBytes(UTF_8);
             writeIncluded(fieldIndex, text, 0, text.length, row);

@@ -11,8 +11,8 @@ import java.util.Arrays;
  * parser on the data path; journal/json-decoding.md has the measurements. Invalid text throws {@link
  * MalformedDataException}.
  */
-final class JsonScanner {
-    enum Token {
+public final class JsonScanner {
+    public enum Token {
         /** A string without escape sequences. */
         STRING,
         ESCAPED_STRING,
@@ -37,7 +37,7 @@ final class JsonScanner {
     private int tokenStart;
     private int tokenEnd;
 
-    void wrapText(byte[] text, int offset, int length) {
+    public void wrapText(byte[] text, int offset, int length) {
         // Avoids the write barrier, as in ByteReader.wrap.
         if (this.text != text) {
             this.text = text;
@@ -47,31 +47,31 @@ final class JsonScanner {
     }
 
     /** The start of the last string, after its quote, or of the last number. */
-    int getTokenStart() {
+    public int getTokenStart() {
         return tokenStart;
     }
 
-    int getTokenEnd() {
+    public int getTokenEnd() {
         return tokenEnd;
     }
 
     /** The offset of the next byte that is not whitespace. */
-    int findNextOffset() {
+    public int findNextOffset() {
         peekToken();
         return position;
     }
 
     /** The offset after the last value. */
-    int getOffset() {
+    public int getOffset() {
         return position;
     }
 
-    boolean isAtEnd() {
+    public boolean isAtEnd() {
         return peekToken() == END;
     }
 
     /** Consumes {@code character} if it comes next, after any whitespace. */
-    boolean consumeIfPresent(char character) {
+    public boolean consumeIfPresent(char character) {
         if (peekToken() != character) {
             return false;
         }
@@ -90,7 +90,7 @@ final class JsonScanner {
     }
 
     /** After a member or an element: consumes a comma and returns true, or consumes {@code closing}. */
-    boolean consumeSeparator(char closing) {
+    public boolean consumeSeparator(char closing) {
         if (consumeIfPresent(',')) {
             return true;
         }
@@ -99,14 +99,14 @@ final class JsonScanner {
     }
 
     /** Consumes a member's name and its colon. */
-    Token scanName() {
+    public Token scanName() {
         expectCharacter('"');
         Token token = scanString();
         expectCharacter(':');
         return token;
     }
 
-    Token scanValue(int depth) {
+    public Token scanValue(int depth) {
         int first = peekToken();
         switch (first) {
             case '"' -> {

@@ -1,13 +1,14 @@
 package dev.gangway.operators.format;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.nio.charset.StandardCharsets;
 
 /** The parts of the JSON rows. A generator would cost several times as much as the rest of an event. */
-final class JsonText {
+public final class JsonText {
     private JsonText() {}
 
     /** The separator, the quoted name and the colon. */
-    static byte[] encodeFieldPrefix(char separator, String name) {
+    public static byte[] encodeFieldPrefix(char separator, String name) {
         ByteWriter prefix = new ByteWriter(32);
         prefix.writeByte(separator);
         prefix.writeByte('"');
@@ -43,13 +44,18 @@ final class JsonText {
         row.writeByte('"');
     }
 
-    private static boolean needsEscaping(byte[] text, int start, int end) {
-        for (int index = start; index < end; index++) {
-            int next = text[index] & 0xFF;
-            if (next < ' ' || next == '"' || next == '\\') {
-                return true;
-            }
+    /** Writes valid UTF-8 as a JSON string. */
+    public static void writeString(byte[] text, int start, int end, ByteWriter row) {
+        row.writeByte('"');
+        if (needsEscaping(text, start, end)) {
+            row.writeBytes(escapeText(new String(text, start, end - start, StandardCharsets.UTF_8)));
+        } else {
+            row.writeBytes(text, start, end - start);
         }
-        return false;
+        row.writeByte('"');
+    }
+
+    private static boolean needsEscaping(byte[] text, int start, int end) {
+        return ByteSearch.findJsonEscape(text, start, end) < end;
     }
 }

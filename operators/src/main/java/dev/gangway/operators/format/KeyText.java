@@ -8,9 +8,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Allocation-free conversions between keys and their canonical ASCII forms. */
-final class KeyText {
-    static final int UUID_BYTES = 16;
-    static final int UUID_TEXT_BYTES = 36;
+public final class KeyText {
+    public static final int UUID_BYTES = 16;
+    public static final int UUID_TEXT_BYTES = 36;
 
     private static final int MAX_DECIMAL_DIGITS = 19;
     private static final Pattern ANY_UUID =
@@ -22,7 +22,7 @@ final class KeyText {
     private KeyText() {}
 
     /** The value whose {@link Long#toString(long)} is the text, or {@code Long.MIN_VALUE} if there is none. */
-    static long parseCanonicalDecimal(byte[] text, int offset, int length) {
+    public static long parseCanonicalDecimal(byte[] text, int offset, int length) {
         boolean negative = length > 0 && text[offset] == '-';
         int start = negative ? offset + 1 : offset;
         int end = offset + length;
@@ -51,7 +51,7 @@ final class KeyText {
     }
 
     /** Returns whether the 36 bytes are a lowercase UUID, and if so stores it in {@code target}. */
-    static boolean parseUuid(byte[] text, int offset, Key target) {
+    public static boolean parseUuid(byte[] text, int offset, Key target) {
         if (text[offset + 8] != '-'
                 || text[offset + 13] != '-'
                 || text[offset + 18] != '-'
@@ -83,7 +83,7 @@ final class KeyText {
                 | (long) Bytes.getInt(text, offset + 5) << Integer.SIZE;
     }
 
-    static void writeUuid(byte[] source, int offset, ByteWriter output) {
+    public static void writeUuid(byte[] source, int offset, ByteWriter output) {
         int start = output.reserveBytes(UUID_TEXT_BYTES);
         byte[] text = output.getArray();
         Arrays.fill(text, start, start + UUID_TEXT_BYTES, (byte) '-');

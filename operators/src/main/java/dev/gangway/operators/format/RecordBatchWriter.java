@@ -75,6 +75,12 @@ public final class RecordBatchWriter {
         this.timestampMs = timestampMs;
     }
 
+    /** The timestamp of the first row of a batch that this class wrote, even if it is negative. */
+    public static long readBaseTimestampMs(byte[] batch, int offset) {
+        return Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.BASE_OFFSET_OFFSET))
+                + Long.reverseBytes(Bytes.getLong(batch, offset + RecordBatches.BASE_TIMESTAMP_OFFSET));
+    }
+
     /** Appends a row of another batch: its key, value and headers, each with its length. */
     public void appendEncodedRow(byte[] fields, int offset, int length) {
         batch.truncate(reserveRecord(length));

@@ -30,6 +30,13 @@ public final class RecordCursor {
         return this;
     }
 
+    /** Makes {@code length} bytes of {@code array} the value of the current record, which is the last. */
+    public RecordCursor wrapValue(byte[] array, int offset, int length) {
+        valueOffset = offset;
+        valueLength = length;
+        return wrapRecords(array, offset + length, 0);
+    }
+
     /** Checks that exactly {@code expectedCount} records follow, without moving the cursor. */
     public void validateRecordCount(long expectedCount) {
         record.wrapArray(records.getArray(), records.getPosition(), records.getRemaining());

@@ -5,7 +5,6 @@ import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.protocol.log.OutputPosition;
 import dev.gangway.protocol.log.RecordBatches;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -64,12 +63,8 @@ public record RowCutter(int timeOffsetMs) implements RangeCutter {
         return ranges;
     }
 
-    /** See {@link RecordBatchWriter#setTimestampMs} for the base offset. */
     private void readRows(byte[] batch, List<Row> rows) {
-        ByteBuffer header = ByteBuffer.wrap(batch);
-        long baseTime = header.getLong(RecordBatches.BASE_OFFSET_OFFSET)
-                + header.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET)
-                + timeOffsetMs;
+        long baseTime = RecordBatchWriter.readBaseTimestampMs(batch, 0) + timeOffsetMs;
         ByteReader records = new ByteReader()
                 .wrapArray(batch, RecordBatches.HEADER_BYTES, batch.length - RecordBatches.HEADER_BYTES);
         ByteReader record = new ByteReader();

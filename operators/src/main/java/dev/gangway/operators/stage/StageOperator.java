@@ -1,7 +1,7 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.BatchSink;
-import dev.gangway.operators.state.PendingRecords;
+import dev.gangway.operators.state.StageInput;
 import org.jspecify.annotations.Nullable;
 
 /** The logic and the buffers of a stage, which the key groups of one member and attempt share. */
@@ -13,7 +13,7 @@ public interface StageOperator {
      * @param state from {@link Stage#createState} of the same stage
      */
     void processRecords(
-            int keyGroup, PendingRecords input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows);
+            int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows);
 
     /** Routes the records that its edges have buffered. Called after all key groups have reached a barrier. */
     default void flushRecords() {}

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Buffers shuffle records until the watermark passes their effective time, which is the first 8 bytes of each. A release
  * visits only the {@link TimeBucket}s that are due, however many records wait for a later watermark.
  */
-public final class PendingRecords {
+public final class PendingRecords implements StageInput {
     private static final int CACHED_BUCKET_COUNT = 8;
     private static final int MAX_EXPECTED_BUCKET_BYTES = 64 << 10;
 
@@ -68,6 +68,7 @@ public final class PendingRecords {
      * Points {@code released} at the next records below the watermark of {@link #startRelease}, or returns false if
      * none is left. The records are valid until the next call.
      */
+    @Override
     public boolean releaseNext(ReleasedRecords released) {
         if (drainedBucket != null) {
             drainedBucket.recycleArray();

@@ -4,7 +4,7 @@ import dev.gangway.operators.format.Bytes;
 import java.util.Arrays;
 
 /**
- * A reusable view of records that {@link PendingRecords} released together, ordered by effective time and then by
+ * A reusable view of records that a {@link StageInput} released together, ordered by effective time and then by
  * arrival. Records with the same effective time are always released together.
  */
 public final class ReleasedRecords {

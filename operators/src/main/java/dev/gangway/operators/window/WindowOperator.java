@@ -5,8 +5,8 @@ import dev.gangway.operators.format.Bytes;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.ChangelogWriter;
-import dev.gangway.operators.state.PendingRecords;
 import dev.gangway.operators.state.ReleasedRecords;
+import dev.gangway.operators.state.StageInput;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class WindowOperator implements StageOperator {
 
     @Override
     public void processRecords(
-            int keyGroup, PendingRecords input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
+            int keyGroup, StageInput input, @Nullable KeyGroupState state, BatchSink changelog, BatchSink rows) {
         changelogWriter.start(changelog, keyGroup);
         while (input.releaseNext(released)) {
             combineRecords(samplers[keyGroup]);

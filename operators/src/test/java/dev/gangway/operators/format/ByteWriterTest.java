@@ -3,6 +3,7 @@ package dev.gangway.operators.format;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
@@ -17,6 +18,18 @@ class ByteWriterTest {
             ByteWriter output = new ByteWriter(0);
             output.writeDecimal(value);
             assertThat(new String(output.toByteArray(), US_ASCII)).isEqualTo(Long.toString(value));
+        }
+    }
+
+    @Test
+    void scaledDecimalsEqualThoseOfTheJdk() {
+        int scale = 0;
+        for (long value : listValues()) {
+            scale = (scale + 1) % 19;
+            ByteWriter output = new ByteWriter(0);
+            output.writeDecimal(value, scale);
+            assertThat(new String(output.toByteArray(), US_ASCII))
+                    .isEqualTo(BigDecimal.valueOf(value, scale).toPlainString());
         }
     }
 

@@ -1,0 +1,80 @@
+package dev.gangway.cli.run;
+
+import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
+import org.apache.avro.Schema;
+
+/** The rows after a CSV header, and what the job expects of each column. */
+final class CsvFormat implements InputFormat {
+    /**
+     * @param isRequired whether it is a key or the event time
+     * @param keepsEmptyCell whether it is an Avro string that cannot be absent
+     * @param hasSpellings whether it is a key whose text is compared, so that 1001 and 1001.0 would differ
+     */
+    record Column(String field, boolean isRequired, boolean isTime, boolean keepsEmptyCell, boolean hasSpellings) {}
+
+    private final CsvHeaderFinder.Header header;
+    private final List<Column> columns;
+    private final KeySpellings spellings;
+
+    /** Whether dots in a column's name separate nested fields. JSON jobs also read such a name at the top level. */
+    private final boolean nestsColumns;
+
+    CsvFormat(JobSpec job, CsvHeaderFinder.Header header, RunResources resources) {
+        this.header = header;
+        columns = header.fields().stream()
+                .map(field -> describeColumn(job, field))
+                .toList();
+        spellings = new KeySpellings(header.fields(), resources);
+        nestsColumns = job.source().schema() != null;
+    }
+
+    private static Column describeColumn(JobSpec job, String name) {
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+        boolean isKey = (deduplicate != null && deduplicate.keyField().equals(name))
+                || job.windows().stream()
+                        .anyMatch(window -> window.listKeyFields().contains(name));
+        boolean isTime = name.equals(job.source().eventTimeField());
+        String schemaText = job.source().schema();
+        Schema schema = schemaText == null ? null : AvroSchemas.parseSchema(schemaText);
+        Schema.Field field = schema == null ? null : schema.getField(name);
+        Schema type = schema == null || !isKey ? null : AvroSchemas.findFieldType(schema, name);
+        return new Column(
+                name,
+                isKey || isTime,
+                isTime,
+                field != null
+                        && field.schema().getType() == Schema.Type.STRING
+                        && !field.hasDefaultValue()
+                        && !isKey
+                        && !isTime,
+                // The conversion to a long gives every spelling the same value.
+                isKey && (type == null || type.getType() != Schema.Type.LONG));
+    }
+
+    @Override
+    public int findLastRowEnd(byte[] text, int end) {
+        return CsvTokenizer.findLastRowEnd(text, end, header.delimiter());
+    }
+
+    @Override
+    public Parser createParser(LocalSource source) {
+        return new CsvRowParser(
+                header,
+                columns,
+                new CellObjectWriter(header.fields(), nestsColumns),
+                spellings.createRecorder(),
+                source);
+    }
+
+    @Override
+    public void requireConsistentRows(long lastLine) {
+        spellings.requireOneSpelling(lastLine);
+    }
+
+    @Override
+    public void close() {
+        spellings.close();
+    }
+}

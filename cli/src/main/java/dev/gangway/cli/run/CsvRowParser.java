@@ -1,0 +1,135 @@
+package dev.gangway.cli.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.gangway.operators.format.ByteSearch;
+import dev.gangway.operators.format.ByteWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Checks CSV rows, and passes them on as JSON objects. An empty cell is a missing field.
+ *
+ * <p>An invalid row ends the run: in CSV it usually shows a number or date format that affects other rows too.
+ */
+final class CsvRowParser implements InputFormat.Parser {
+    /** How a spreadsheet saves a long number, after it has dropped most digits. */
+    private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+)?E\\+[0-9]+");
+
+    /** How databases, data frames and spreadsheets export an absent value. As a key it would merge unrelated rows. */
+    private static final Set<String> ABSENT_KEYS = Set.of("NULL", "null", "\\N", "NaN", "nan", "#N/A", "<NA>");
+
+    private static final int MAX_ABSENT_KEY_BYTES = 4;
+    private static final Pattern SERIAL_DATE = Pattern.compile("[0-9]{5}[.,][0-9]+");
+    private static final int SERIAL_DAY_DIGITS = 5;
+
+    private final byte[][] headerCells;
+    private final CsvFormat.Column[] columns;
+    private final CsvTokenizer tokenizer;
+    private final CellObjectWriter object;
+    private final KeySpellings.Recorder spellings;
+    private final LocalSource source;
+
+    CsvRowParser(
+            CsvHeaderFinder.Header header,
+            List<CsvFormat.Column> columns,
+            CellObjectWriter object,
+            KeySpellings.Recorder spellings,
+            LocalSource source) {
+        headerCells = header.cells().stream().map(cell -> cell.getBytes(UTF_8)).toArray(byte[][]::new);
+        this.columns = columns.toArray(CsvFormat.Column[]::new);
+        tokenizer = new CsvTokenizer(header.delimiter());
+        this.object = object;
+        this.spellings = spellings;
+        this.source = source;
+    }
+
+    @Override
+    public void parseRows(ChunkReader.Chunk chunk) throws IOException {
+        byte[] text = chunk.text.getArray();
+        try {
+            for (tokenizer.wrapText(text, chunk.text.getLength(), chunk.firstLine); tokenizer.hasNextRow(); ) {
+                long line = tokenizer.readRow();
+                if (!isBlankOrHeader(text)) {
+                    convertRow(line, text);
+                }
+            }
+        } finally {
+            spellings.flushCells();
+        }
+    }
+
+    private boolean isBlankOrHeader(byte[] text) {
+        boolean isBlank = true;
+        boolean isHeader = tokenizer.getCellCount() == headerCells.length;
+        for (int index = 0; index < tokenizer.getCellCount() && (isBlank || isHeader); index++) {
+            // The tokenizer has removed the spaces around a cell, but not those inside its quotes.
+            int start = Utf8Text.skipLeadingWhitespace(text, tokenizer.getStart(index), tokenizer.getEnd(index));
+            int end = Utf8Text.skipTrailingWhitespace(text, start, tokenizer.getEnd(index));
+            isBlank &= start == end;
+            isHeader = isHeader && Arrays.equals(text, start, end, headerCells[index], 0, headerCells[index].length);
+        }
+        return isBlank || isHeader;
+    }
+
+    private void convertRow(long line, byte[] text) throws IOException {
+        object.startRow();
+        for (int index = 0; index < tokenizer.getCellCount(); index++) {
+            int start = tokenizer.getStart(index);
+            int end = tokenizer.getEnd(index);
+            if (start == end && !(index < columns.length && columns[index].keepsEmptyCell())) {
+                continue;
+            }
+            if (index >= columns.length) {
+                throw InputFileException.createForLine(
+                        line,
+                        "the row has " + tokenizer.getCellCount() + " cells, but the header has " + columns.length);
+            }
+            if (columns[index].isRequired()) {
+                convertRequiredCell(line, index, text, start, end);
+            } else {
+                object.setCell(index, start, end);
+            }
+        }
+        ByteWriter json = object.finishRow(text);
+        source.acceptRow(line, json.getArray(), 0, json.getLength());
+        source.getSummary().requireValidRows();
+    }
+
+    /** A cheap test precedes each pattern, so that an ordinary cell is not decoded. */
+    private void convertRequiredCell(long line, int index, byte[] text, int start, int end) {
+        CsvFormat.Column column = columns[index];
+        int plus = ByteSearch.findCharacter(text, start + 1, end, '+');
+        if (plus < end && text[plus - 1] == 'E' && matchesCell(ROUNDED_NUMBER, text, start, end)) {
+            throw InputFileException.createForLine(
+                    line, "field " + column.field() + ": the number is in scientific notation; export all digits");
+        }
+        if (end - start <= MAX_ABSENT_KEY_BYTES
+                && !Character.isDigit(text[start])
+                && ABSENT_KEYS.contains(Utf8Text.decodeText(text, start, end))) {
+            return;
+        }
+        if (column.isTime()) {
+            start = Utf8Text.skipLeadingWhitespace(text, start, end);
+            end = Utf8Text.skipTrailingWhitespace(text, start, end);
+            int separator = start + SERIAL_DAY_DIGITS;
+            if (separator < end && text[separator] < '0' && matchesCell(SERIAL_DATE, text, start, end)) {
+                throw InputFileException.createForLine(
+                        line,
+                        "field " + column.field()
+                                + ": the number looks like a spreadsheet's serial date; export it as ISO 8601 with an offset");
+            }
+        }
+        if (column.hasSpellings()) {
+            spellings.addCell(line, index, text, start, end);
+        }
+        object.setCell(index, start, end);
+    }
+
+    private static boolean matchesCell(Pattern pattern, byte[] text, int start, int end) {
+        return pattern.matcher(Utf8Text.decodeText(text, start, end)).matches();
+    }
+}

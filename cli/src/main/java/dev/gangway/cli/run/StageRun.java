@@ -1,0 +1,155 @@
+package dev.gangway.cli.run;
+
+import dev.gangway.cli.run.sort.BlockQueue;
+import dev.gangway.cli.run.sort.ExternalSort;
+import dev.gangway.cli.run.sort.RecordBlocks;
+import dev.gangway.cli.run.sort.RecordMerger;
+import dev.gangway.cli.run.sort.SpillFile;
+import dev.gangway.cli.run.sort.SpilledRun;
+import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.operators.stage.Stage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Runs all key groups of one stage, and prints their rows in time order.
+ *
+ * <p>A key group of median size runs first, which measures the memory that the others need. If they fit together, each
+ * gets a thread, and their rows are merged as they are produced. Otherwise as many run at a time as fit, and their rows
+ * are merged from a temporary file. The output is the same.
+ */
+final class StageRun {
+    private static final int OUTPUT_BYTES = 256 << 10;
+
+    private final Stage stage;
+    private final FileShuffle shuffle;
+    private final ExternalSort input;
+    private final RowFormats formats;
+    private final RunResources resources;
+
+    /** The rows of each key group that has input. */
+    private final SortedMap<Integer, RecordBlocks.Source> rowsByKeyGroup = new TreeMap<>();
+
+    StageRun(Stage stage, FileShuffle shuffle, RowFormats formats, RunResources resources) {
+        this.stage = stage;
+        this.shuffle = shuffle;
+        this.formats = formats;
+        this.resources = resources;
+        input = shuffle.getSort(stage.getStageId());
+    }
+
+    /** All stages that send to this one must have finished. {@code output} receives whole lines. */
+    void printRows(Consumer<ByteWriter> output) {
+        long[] inputBytes = new long[input.getKeyGroupCount()];
+        Arrays.setAll(inputBytes, input::countBytes);
+        List<Integer> keyGroups = IntStream.range(0, inputBytes.length)
+                .filter(keyGroup -> inputBytes[keyGroup] > 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(keyGroup -> -inputBytes[keyGroup]))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (keyGroups.isEmpty()) {
+            return;
+        }
+        try (input;
+                SpillFile rowFile = resources.createSpillFile()) {
+            int sample = keyGroups.remove(keyGroups.size() / 2);
+            double memoryRatio = (double) runKeyGroup(sample, createSpilledRows(sample, rowFile)) / inputBytes[sample];
+            long[] memoryBytes = keyGroups.stream()
+                    .mapToLong(keyGroup -> (long) (memoryRatio * inputBytes[keyGroup])
+                            + input.computeMergeBytes(keyGroup)
+                            + KeyGroupRun.BUFFER_BYTES
+                            + BlockQueue.MAX_BYTES)
+                    .toArray();
+            Arrays.parallelPrefix(memoryBytes, Long::sum);
+            int fittingCount = (int) Arrays.stream(memoryBytes)
+                    .filter(totalBytes -> totalBytes <= resources.memoryBytes())
+                    .count();
+            if (fittingCount == keyGroups.size()) {
+                streamRows(keyGroups, output);
+            } else {
+                spillRows(keyGroups, Math.min(fittingCount, resources.threadCount()), rowFile);
+                mergeRows(output);
+            }
+        }
+    }
+
+    private void streamRows(List<Integer> keyGroups, Consumer<ByteWriter> output) {
+        // More runnable threads than cores would starve the merge and the compiler.
+        Semaphore cores = new Semaphore(resources.threadCount(), true);
+        try (TaskPool pool = new TaskPool(Math.max(1, keyGroups.size()))) {
+            for (int keyGroup : keyGroups) {
+                BlockQueue queue = new BlockQueue();
+                Future<Long> task = pool.submitTask(() -> {
+                    cores.acquireUninterruptibly();
+                    try {
+                        return runKeyGroup(keyGroup, block -> {
+                            cores.release();
+                            try {
+                                return queue.writeBlock(block);
+                            } finally {
+                                cores.acquireUninterruptibly();
+                            }
+                        });
+                    } finally {
+                        cores.release();
+                        queue.markEnd();
+                    }
+                });
+                rowsByKeyGroup.put(keyGroup, () -> {
+                    ByteWriter block = queue.readBlock();
+                    if (block == null) {
+                        TaskPool.awaitResult(task);
+                    }
+                    return block;
+                });
+            }
+            mergeRows(output);
+        }
+    }
+
+    private void spillRows(List<Integer> keyGroups, int threadCount, SpillFile rowFile) {
+        try (TaskPool pool = new TaskPool(Math.max(1, threadCount))) {
+            List<Future<Long>> tasks = new ArrayList<>();
+            for (int keyGroup : keyGroups) {
+                SpilledRun rows = createSpilledRows(keyGroup, rowFile);
+                tasks.add(pool.submitTask(() -> runKeyGroup(keyGroup, rows)));
+            }
+            tasks.forEach(TaskPool::awaitResult);
+        }
+    }
+
+    private SpilledRun createSpilledRows(int keyGroup, SpillFile rowFile) {
+        SpilledRun rows = new SpilledRun(rowFile);
+        rowsByKeyGroup.put(keyGroup, rows);
+        return rows;
+    }
+
+    private long runKeyGroup(int keyGroup, RecordBlocks.Sink rows) {
+        return new KeyGroupRun(
+                        stage, keyGroup, shuffle.createRouter(), formats.createFormatter(stage.getStageId()), rows)
+                .processInput(input.openKeyGroup(keyGroup));
+    }
+
+    private void mergeRows(Consumer<ByteWriter> output) {
+        ByteWriter text = new ByteWriter(0);
+        for (RecordMerger rows = new RecordMerger(List.copyOf(rowsByKeyGroup.values()));
+                rows.hasRecord();
+                rows.moveToNext()) {
+            text.writeBytes(rows.getArray(), rows.getOffset() + Long.BYTES, rows.getLength() - Long.BYTES);
+            if (text.getLength() >= OUTPUT_BYTES) {
+                output.accept(text);
+                text.clear();
+            }
+        }
+        output.accept(text);
+    }
+}

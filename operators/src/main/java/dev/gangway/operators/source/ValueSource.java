@@ -1,0 +1,37 @@
+package dev.gangway.operators.source;
+
+import dev.gangway.operators.format.RecordCursor;
+import dev.gangway.operators.watermark.BatchSummary;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
+
+/**
+ * The source of a backfill job for values that come from no log. Its watermark never starts, so values may be in any
+ * order, and none is late.
+ */
+public final class ValueSource {
+    private final RecordClassifier classifier;
+    private final PartitionState state;
+    private final RecordCursor cursor = new RecordCursor();
+    private final BatchSummary summary = new BatchSummary();
+    private final long appendTimeMs;
+
+    public ValueSource(JobSpec job, long appendTimeMs, EventSink sink) {
+        this.appendTimeMs = appendTimeMs;
+        RecordFilter filter = new RecordFilter(new InputHistogram(1), new InputHistogram(1));
+        filter.startReread(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, null);
+        classifier = new RecordClassifier(job, filter, sink, null);
+        classifier.getCounts().setStartMs(Long.MAX_VALUE);
+        state = new PartitionState(job.source(), 0, 0, Long.MAX_VALUE, Watermarks.MIN);
+    }
+
+    /** Passes the value to the sink as an event or an exception of partition 0. */
+    public void classifyValue(long offset, byte[] value, int start, int length) {
+        classifier.classifyRecord(state, offset, appendTimeMs, cursor.wrapValue(value, start, length), summary);
+    }
+
+    /** Reports a record that has no value to decode. */
+    public void reportMalformed(long offset, String detail) {
+        classifier.reportMalformed(state, offset, detail);
+    }
+}
