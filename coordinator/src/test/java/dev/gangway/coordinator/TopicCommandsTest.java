@@ -19,6 +19,7 @@ import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.OutputRetention;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -81,17 +82,12 @@ class TopicCommandsTest {
                 {"type": "record", "name": "Event", "fields": [{"name": "event_id", "type": "string"},
                  {"name": "event_time", "type": "long"}, {"name": "card_id", "type": ["null", "int"]}]}""";
         JobSpec json = JobSpecs.createSpec("job", 1);
-        JobSpec.Source source = new JobSpec.Source(
-                JobSpecs.INPUT_TOPIC,
-                JobSpec.Format.AVRO,
-                schema,
-                "event_time",
-                50,
-                60_000,
-                2_000,
-                45_000,
-                JobSpec.Mode.LIVE,
-                JobSpec.Source.EARLIEST);
+        JobSpec.Source source = new SourceBuilder(JobSpecs.INPUT_TOPIC, JobSpec.Format.AVRO)
+                .setSchema(schema)
+                .setEventTimeField("event_time")
+                .setMaxOutOfOrdernessMs(50)
+                .setFailoverTimeoutMs(45_000)
+                .buildSource();
         assertRefused(() -> getSchema(JobSpecs.INPUT_TOPIC), Kind.NOT_FOUND, "no declared schema");
         cluster.submitJob(
                 new JobSpec("job", 1, 1, 4, source, json.deduplicate(), json.windows(), json.exceptionsTopic()));

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
@@ -185,17 +186,13 @@ class BacklogTest {
     }
 
     private void submitJob(JobSpec.Mode mode, long disorderMs) {
-        JobSpec.Source source = new JobSpec.Source(
-                TOPIC,
-                JobSpec.Format.JSON,
-                null,
-                "time",
-                disorderMs,
-                1_000,
-                2_000,
-                45_000,
-                mode,
-                JobSpec.Source.EARLIEST);
+        JobSpec.Source source = new SourceBuilder(TOPIC, JobSpec.Format.JSON)
+                .setEventTimeField("time")
+                .setMaxOutOfOrdernessMs(disorderMs)
+                .setMaxClockSkewMs(1_000)
+                .setFailoverTimeoutMs(45_000)
+                .setMode(mode)
+                .buildSource();
         JobSpec job = new JobSpec(
                 "job", 2, 1, 4, source, new JobSpec.Deduplicate("id", 1_000, "unique"), List.of(), "exceptions");
         admin.awaitResult(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
@@ -25,8 +26,14 @@ class ChainedJobsTest {
     }
 
     static JobSpec createReader(String topic, @Nullable String eventTimeField, String keyField) {
-        JobSpec.Source source = new JobSpec.Source(
-                topic, JobSpec.Format.JSON, null, eventTimeField, 0, 400, 500, 5_000, JobSpec.Mode.LIVE, EARLIEST);
+        JobSpec.Source source = new SourceBuilder(topic, JobSpec.Format.JSON)
+                .setEventTimeField(eventTimeField)
+                .setMaxOutOfOrdernessMs(0)
+                .setMaxClockSkewMs(400)
+                .setProducerTimeoutMs(500)
+                .setFailoverTimeoutMs(5_000)
+                .setStartFromMs(EARLIEST)
+                .buildSource();
         JobSpec.Window window =
                 CountingFixture.createWindow(keyField, "chained").replaceStageId(1);
         return new JobSpec("reader", 2, 1, 4, source, null, List.of(window), "reader-exceptions");

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.client.ModelConsumers;
 import io.netty.buffer.Unpooled;
@@ -63,8 +64,16 @@ final class CountingFixture {
                 2,
                 1,
                 4,
-                new JobSpec.Source(
-                        RecoveryFixture.TOPIC, format, schema, "time", DISORDER_MS, 400, 500, 5_000, mode, startFromMs),
+                new SourceBuilder(RecoveryFixture.TOPIC, format)
+                        .setSchema(schema)
+                        .setEventTimeField("time")
+                        .setMaxOutOfOrdernessMs(DISORDER_MS)
+                        .setMaxClockSkewMs(400)
+                        .setProducerTimeoutMs(500)
+                        .setFailoverTimeoutMs(5_000)
+                        .setMode(mode)
+                        .setStartFromMs(startFromMs)
+                        .buildSource(),
                 new JobSpec.Deduplicate("id", 3_000, name + "-unique"),
                 numbered,
                 name + "-exceptions");

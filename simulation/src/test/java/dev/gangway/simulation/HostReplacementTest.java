@@ -5,6 +5,7 @@ import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
@@ -19,17 +20,8 @@ class HostReplacementTest {
     @ValueSource(booleans = {false, true})
     void watermarkWaitsForTheClientsOfTheFirstHostOnlyIfItIsSilent(boolean powerLoss) {
         JobSpec spec = RecoveryFixture.createSpec(JOB, List.of());
-        fixture.submitJob(spec.replaceSource(new JobSpec.Source(
-                TOPIC,
-                JobSpec.Format.JSON,
-                null,
-                "event_time",
-                50,
-                400,
-                2_000,
-                45_000,
-                JobSpec.Mode.LIVE,
-                JobSpec.Source.EARLIEST)));
+        fixture.submitJob(spec.replaceSource(
+                new SourceBuilder(spec.source()).setFailoverTimeoutMs(45_000).buildSource()));
         fixture.produceRecords(TOPIC, 1);
         fixture.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
         long failureMs = fixture.simulator.getCurrentTimeMs();

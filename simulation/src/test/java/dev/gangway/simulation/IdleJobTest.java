@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
@@ -79,17 +80,13 @@ class IdleJobTest {
                 2,
                 1,
                 KEY_GROUP_COUNT,
-                new JobSpec.Source(
-                        TOPIC,
-                        JobSpec.Format.JSON,
-                        null,
-                        "event_time",
-                        10,
-                        5_000,
-                        400,
-                        5_000,
-                        JobSpec.Mode.LIVE,
-                        JobSpec.Source.EARLIEST),
+                new SourceBuilder(TOPIC, JobSpec.Format.JSON)
+                        .setEventTimeField("event_time")
+                        .setMaxOutOfOrdernessMs(10)
+                        .setMaxClockSkewMs(5_000)
+                        .setProducerTimeoutMs(400)
+                        .setFailoverTimeoutMs(5_000)
+                        .buildSource(),
                 new JobSpec.Deduplicate("event_id", 2_000, "unique"),
                 List.of(new JobSpec.Window(
                         1,

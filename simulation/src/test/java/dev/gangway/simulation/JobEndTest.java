@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
 import dev.gangway.simulation.cluster.SimulatedCluster;
@@ -62,17 +63,12 @@ class JobEndTest {
                 3,
                 3,
                 12,
-                new JobSpec.Source(
-                        TOPIC,
-                        JobSpec.Format.JSON,
-                        null,
-                        "time",
-                        50,
-                        1_000,
-                        2_000,
-                        45_000,
-                        JobSpec.Mode.LIVE,
-                        JobSpec.Source.EARLIEST),
+                new SourceBuilder(TOPIC, JobSpec.Format.JSON)
+                        .setEventTimeField("time")
+                        .setMaxOutOfOrdernessMs(50)
+                        .setMaxClockSkewMs(1_000)
+                        .setFailoverTimeoutMs(45_000)
+                        .buildSource(),
                 new JobSpec.Deduplicate("id", 1_000, name + "-unique"),
                 List.of(),
                 name + "-exceptions");

@@ -12,6 +12,7 @@ import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.AdminSession;
@@ -119,17 +120,12 @@ final class RecoveryFixture {
                 2,
                 1,
                 4,
-                new JobSpec.Source(
-                        TOPIC,
-                        JobSpec.Format.JSON,
-                        null,
-                        "event_time",
-                        50,
-                        400,
-                        2_000,
-                        5_000,
-                        JobSpec.Mode.LIVE,
-                        JobSpec.Source.EARLIEST),
+                new SourceBuilder(TOPIC, JobSpec.Format.JSON)
+                        .setEventTimeField("event_time")
+                        .setMaxOutOfOrdernessMs(50)
+                        .setMaxClockSkewMs(400)
+                        .setFailoverTimeoutMs(5_000)
+                        .buildSource(),
                 new JobSpec.Deduplicate("event_id", 2_000, name + "-unique"),
                 windows,
                 name + "-exceptions");

@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.check.StatusMonitor;
@@ -43,17 +44,12 @@ class RecoveryStallTest {
             PARALLELISM,
             1,
             2 * PARALLELISM,
-            new JobSpec.Source(
-                    Scenario.LIVE_TOPIC,
-                    JobSpec.Format.JSON,
-                    null,
-                    "event_time",
-                    50,
-                    400,
-                    2_000,
-                    45_000,
-                    JobSpec.Mode.LIVE,
-                    JobSpec.Source.EARLIEST),
+            new SourceBuilder(Scenario.LIVE_TOPIC, JobSpec.Format.JSON)
+                    .setEventTimeField("event_time")
+                    .setMaxOutOfOrdernessMs(50)
+                    .setMaxClockSkewMs(400)
+                    .setFailoverTimeoutMs(45_000)
+                    .buildSource(),
             new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
             List.of(new JobSpec.Window(
                     1, "card_id", List.of(1_000L), List.of("count_1s"), 10, JobSpec.Emit.ON_EVENT, "job-counts")),

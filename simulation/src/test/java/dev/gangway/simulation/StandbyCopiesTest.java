@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.check.StatusMonitor;
 import dev.gangway.simulation.client.EventSource;
@@ -27,18 +28,14 @@ class StandbyCopiesTest {
             WORKER_COUNT,
             1,
             4 * WORKER_COUNT,
-            new JobSpec.Source(
-                    Scenario.LIVE_TOPIC,
-                    JobSpec.Format.JSON,
-                    null,
-                    "event_time",
-                    50,
-                    400,
+            new SourceBuilder(Scenario.LIVE_TOPIC, JobSpec.Format.JSON)
+                    .setEventTimeField("event_time")
+                    .setMaxOutOfOrdernessMs(50)
+                    .setMaxClockSkewMs(400)
                     // A cold start releases this much input at once, and the short limit is below the smallest epoch.
-                    200,
-                    45_000,
-                    JobSpec.Mode.LIVE,
-                    JobSpec.Source.EARLIEST),
+                    .setProducerTimeoutMs(200)
+                    .setFailoverTimeoutMs(45_000)
+                    .buildSource(),
             new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
             List.of(),
             "job-exceptions");

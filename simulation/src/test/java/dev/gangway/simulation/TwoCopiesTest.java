@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.check.OutputCheck;
@@ -47,17 +48,12 @@ class TwoCopiesTest {
             4,
             2,
             8,
-            new JobSpec.Source(
-                    Scenario.LIVE_TOPIC,
-                    JobSpec.Format.JSON,
-                    null,
-                    "event_time",
-                    JobShapes.MAX_OUT_OF_ORDERNESS_MS,
-                    JobShapes.MAX_CLOCK_SKEW_MS,
-                    2_000,
-                    45_000,
-                    JobSpec.Mode.LIVE,
-                    JobSpec.Source.EARLIEST),
+            new SourceBuilder(Scenario.LIVE_TOPIC, JobSpec.Format.JSON)
+                    .setEventTimeField("event_time")
+                    .setMaxOutOfOrdernessMs(JobShapes.MAX_OUT_OF_ORDERNESS_MS)
+                    .setMaxClockSkewMs(JobShapes.MAX_CLOCK_SKEW_MS)
+                    .setFailoverTimeoutMs(45_000)
+                    .buildSource(),
             new JobSpec.Deduplicate("event_id", 2_000, "job-unique"),
             List.of(new JobSpec.Window(
                     1, "card_id", List.of(500L), List.of("count_500ms"), 10, JobSpec.Emit.ON_EVENT, "job-counts")),

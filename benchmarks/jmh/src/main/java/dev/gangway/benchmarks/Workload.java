@@ -1,5 +1,6 @@
 package dev.gangway.benchmarks;
 
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.operators.stage.KeyGroupState;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
@@ -121,7 +122,7 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
                 1,
                 1,
                 keyGroupCount,
-                new JobSpec.Source("input", format, schema, "event_time", 50, 60_000, 2000, 45_000, mode, 0),
+                new SourceBuilder("input", format).setSchema(schema).setEventTimeField("event_time").setMaxOutOfOrdernessMs(50).setFailoverTimeoutMs(45_000).setMode(mode).setStartFromMs(0).buildSource(),
                 hasOption(Option.NO_DEDUPLICATION) ? null : new JobSpec.Deduplicate("event_id", retentionMs, "unique"),
                 hasOption(Option.NO_WINDOWS)
                         ? List.of()

@@ -5,7 +5,9 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.protocol.job.AvroSchemas;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,17 +78,12 @@ final class LocalJob {
     /** {@code job} as a backfill with {@code keyGroupCount} key groups. */
     private static JobSpec createLocalJob(JobSpec job, int keyGroupCount) {
         JobSpec.Source source = job.source();
-        JobSpec.Source localSource = new JobSpec.Source(
-                source.topic(),
-                source.format(),
-                source.schema() == null ? null : allowMissingKeys(job, source.schema()),
-                source.eventTimeField(),
-                source.maxOutOfOrdernessMs(),
-                source.maxClockSkewMs(),
-                source.producerTimeoutMs(),
-                source.failoverTimeoutMs(),
-                JobSpec.Mode.BACKFILL,
-                JobSpec.Source.EARLIEST);
+        JobSpec.Source localSource = new SourceBuilder(source)
+                .setSchema(source.schema() == null ? null : allowMissingKeys(job, source.schema()))
+                .setDecoding(Decoding.CURRENT)
+                .setMode(JobSpec.Mode.BACKFILL)
+                .setStartFromMs(JobSpec.Source.EARLIEST)
+                .buildSource();
         return new JobSpec(
                 job.name(), 1, 1, keyGroupCount, localSource, job.deduplicate(), job.windows(), job.exceptionsTopic());
     }

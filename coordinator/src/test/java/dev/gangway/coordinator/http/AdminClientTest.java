@@ -10,6 +10,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.CoordinatorStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.runtime.Address;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
@@ -45,17 +46,13 @@ class AdminClientTest {
                 2,
                 1,
                 8,
-                new JobSpec.Source(
-                        "input",
-                        JobSpec.Format.JSON,
-                        null,
-                        "time",
-                        50,
-                        1,
-                        2,
-                        3,
-                        JobSpec.Mode.LIVE,
-                        JobSpec.Source.EARLIEST),
+                new SourceBuilder("input", JobSpec.Format.JSON)
+                        .setEventTimeField("time")
+                        .setMaxOutOfOrdernessMs(50)
+                        .setMaxClockSkewMs(1)
+                        .setProducerTimeoutMs(2)
+                        .setFailoverTimeoutMs(3)
+                        .buildSource(),
                 null,
                 List.of(new JobSpec.Window(
                         1, "card", List.of(10L), List.of("count"), 1, JobSpec.Emit.ON_EVENT, "output")),

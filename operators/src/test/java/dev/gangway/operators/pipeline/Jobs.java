@@ -1,6 +1,7 @@
 package dev.gangway.operators.pipeline;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,8 +12,12 @@ public final class Jobs {
     private Jobs() {}
 
     public static JobSpec createJob(int keyGroupCount, long retentionMs, JobSpec.Window... windows) {
-        JobSpec.Source source = new JobSpec.Source(
-                "input", JobSpec.Format.JSON, null, "time", 50, 60_000, 2000, 45_000, JobSpec.Mode.LIVE, 0);
+        JobSpec.Source source = new SourceBuilder("input", JobSpec.Format.JSON)
+                .setEventTimeField("time")
+                .setMaxOutOfOrdernessMs(50)
+                .setFailoverTimeoutMs(45_000)
+                .setStartFromMs(0)
+                .buildSource();
         JobSpec.Deduplicate deduplicate =
                 retentionMs == NO_DEDUPLICATION ? null : new JobSpec.Deduplicate("id", retentionMs, "unique");
         return new JobSpec("test", 1, 1, keyGroupCount, source, deduplicate, List.of(windows), "exceptions");

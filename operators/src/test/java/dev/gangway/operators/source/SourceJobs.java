@@ -1,6 +1,7 @@
 package dev.gangway.operators.source;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,17 +38,13 @@ public final class SourceJobs {
                 1,
                 1,
                 1,
-                new JobSpec.Source(
-                        "input",
-                        format,
-                        schema,
-                        eventTimeField,
-                        DISORDER_MS,
-                        60_000,
-                        2000,
-                        45_000,
-                        mode,
-                        JobSpec.Source.EARLIEST),
+                new SourceBuilder("input", format)
+                        .setSchema(schema)
+                        .setEventTimeField(eventTimeField)
+                        .setMaxOutOfOrdernessMs(DISORDER_MS)
+                        .setFailoverTimeoutMs(45_000)
+                        .setMode(mode)
+                        .buildSource(),
                 deduplicate ? new JobSpec.Deduplicate("id", RETENTION_MS, "unique") : null,
                 List.of(new JobSpec.Window(
                         1, "card", List.of(WINDOW_SIZE_MS), List.of("count_10s"), 1, JobSpec.Emit.ON_EVENT, "counts")),

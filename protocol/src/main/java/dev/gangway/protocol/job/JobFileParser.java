@@ -28,8 +28,6 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 /** Reads a YAML job file, applies the defaults and validates the result. docs/job-file.md describes every field. */
 public final class JobFileParser {
     private static final int MAX_FILE_BYTES = 256 << 10;
-    private static final long DEFAULT_MAX_CLOCK_SKEW_MS = 60_000;
-    private static final long DEFAULT_PRODUCER_TIMEOUT_MS = 2_000;
 
     private static final String OUTPUT_RETENTION = "output_retention";
     private static final String OUTPUT_RETENTION_BYTES = "output_retention_bytes";
@@ -161,8 +159,8 @@ public final class JobFileParser {
                         .orElse(null),
                 source.findField("event_time").map(YamlField::readText).orElse(null),
                 source.readDurationMs("max_out_of_orderness", JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS),
-                source.readDurationMs("max_clock_skew", DEFAULT_MAX_CLOCK_SKEW_MS),
-                source.readDurationMs("producer_timeout", DEFAULT_PRODUCER_TIMEOUT_MS),
+                source.readDurationMs("max_clock_skew", JobSpec.Source.DEFAULT_MAX_CLOCK_SKEW_MS),
+                source.readDurationMs("producer_timeout", JobSpec.Source.DEFAULT_PRODUCER_TIMEOUT_MS),
                 source.readDurationMs("failover_timeout", JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS),
                 source.readEnum("mode", JobSpec.Mode.LIVE),
                 source.findField("start_from").map(JobFileParser::readStartFrom).orElse(JobSpec.Source.EARLIEST),

@@ -108,7 +108,7 @@ public record JobSpec(
                 + (deduplicate == null ? 0 : buildRetention().findLargestFrom(timeMs));
     }
 
-    /** How long an id is retained. A job without deduplication accepts records that are late by the largest window size. */
+    /** How long an id is retained. Without deduplication it is the longest valid duration, so no record expires. */
     public UpdatedDuration buildRetention() {
         return new UpdatedDuration(
                 deduplicate == null ? MAX_DURATION_MS : deduplicate.retentionMs(),
@@ -205,6 +205,8 @@ public record JobSpec(
             long reconnectTimeoutMs,
             Decoding decoding) {
         public static final long DEFAULT_MAX_OUT_OF_ORDERNESS_MS = 500;
+        public static final long DEFAULT_MAX_CLOCK_SKEW_MS = 60_000;
+        public static final long DEFAULT_PRODUCER_TIMEOUT_MS = 2_000;
         public static final long DEFAULT_RETRY_TIMEOUT_MS = 2_500;
         public static final long DEFAULT_RECONNECT_TIMEOUT_MS = 12_000;
         public static final long DEFAULT_FAILOVER_TIMEOUT_MS = 75_000;
@@ -216,62 +218,22 @@ public record JobSpec(
             decoding = Objects.requireNonNullElse(decoding, Decoding.CURRENT);
         }
 
-        /** A source with the default {@code retry_timeout} and {@code reconnect_timeout}. */
-        public Source(
-                String topic,
-                Format format,
-                @Nullable String schema,
-                @Nullable String eventTimeField,
-                long maxOutOfOrdernessMs,
-                long maxClockSkewMs,
-                long producerTimeoutMs,
-                long failoverTimeoutMs,
-                Mode mode,
-                long startFromMs) {
-            this(
-                    topic,
-                    format,
-                    schema,
-                    eventTimeField,
-                    maxOutOfOrdernessMs,
-                    maxClockSkewMs,
-                    producerTimeoutMs,
-                    failoverTimeoutMs,
-                    mode,
-                    startFromMs,
-                    DEFAULT_RETRY_TIMEOUT_MS,
-                    DEFAULT_RECONNECT_TIMEOUT_MS,
-                    Decoding.CURRENT);
-        }
-
         public UpdatedDuration buildOutOfOrderness() {
             return new UpdatedDuration(maxOutOfOrdernessMs, decoding.updates().outOfOrderness());
         }
 
         public Source replaceTiming(long newMaxOutOfOrdernessMs, Mode newMode) {
-            return copySource(schema, decoding, newMaxOutOfOrdernessMs, newMode);
+            return new SourceBuilder(this)
+                    .setMaxOutOfOrdernessMs(newMaxOutOfOrdernessMs)
+                    .setMode(newMode)
+                    .buildSource();
         }
 
         public Source replaceSchema(@Nullable String newSchema, Decoding newDecoding) {
-            return copySource(newSchema, newDecoding, maxOutOfOrdernessMs, mode);
-        }
-
-        private Source copySource(
-                @Nullable String newSchema, Decoding newDecoding, long newMaxOutOfOrdernessMs, Mode newMode) {
-            return new Source(
-                    topic,
-                    format,
-                    newSchema,
-                    eventTimeField,
-                    newMaxOutOfOrdernessMs,
-                    maxClockSkewMs,
-                    producerTimeoutMs,
-                    failoverTimeoutMs,
-                    newMode,
-                    startFromMs,
-                    retryTimeoutMs,
-                    reconnectTimeoutMs,
-                    newDecoding);
+            return new SourceBuilder(this)
+                    .setSchema(newSchema)
+                    .setDecoding(newDecoding)
+                    .buildSource();
         }
 
         /** The name of the event time in messages. */

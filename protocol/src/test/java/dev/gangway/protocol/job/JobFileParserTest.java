@@ -71,17 +71,16 @@ class JobFileParserTest {
                         5,
                         3,
                         80,
-                        new JobSpec.Source(
-                                "events",
-                                JobSpec.Format.AVRO,
-                                SCHEMA,
-                                "event_time",
-                                500,
-                                60_000,
-                                2000,
-                                75_000,
-                                JobSpec.Mode.LIVE,
-                                JobSpec.Source.EARLIEST),
+                        new SourceBuilder("events", JobSpec.Format.AVRO)
+                                .setSchema(SCHEMA)
+                                .setEventTimeField("event_time")
+                                .setMaxOutOfOrdernessMs(500)
+                                .setMaxClockSkewMs(60_000)
+                                .setProducerTimeoutMs(2000)
+                                .setFailoverTimeoutMs(75_000)
+                                .setMode(JobSpec.Mode.LIVE)
+                                .setStartFromMs(JobSpec.Source.EARLIEST)
+                                .buildSource(),
                         new JobSpec.Deduplicate("event_id", 300_000, null),
                         List.of(new JobSpec.Window(
                                 1,
@@ -114,17 +113,15 @@ class JobFileParserTest {
                   start_from: 1970-01-01T01:00:01+01:00
                 """;
         assertThat(parseText(JOB.replace("source:\n", fields)).source())
-                .isEqualTo(new JobSpec.Source(
-                        "events",
-                        JobSpec.Format.JSON,
-                        null,
-                        "event_time",
-                        0,
-                        120_000,
-                        3_600_000,
-                        86_400_000,
-                        JobSpec.Mode.BACKFILL,
-                        1000));
+                .isEqualTo(new SourceBuilder("events", JobSpec.Format.JSON)
+                        .setEventTimeField("event_time")
+                        .setMaxOutOfOrdernessMs(0)
+                        .setMaxClockSkewMs(120_000)
+                        .setProducerTimeoutMs(3_600_000)
+                        .setFailoverTimeoutMs(86_400_000)
+                        .setMode(JobSpec.Mode.BACKFILL)
+                        .setStartFromMs(1000)
+                        .buildSource());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.gangway.simulation.scenario.Choices.chooseInt;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -39,17 +40,15 @@ public final class JobShapes {
 
     static JobSpec generateJob(
             RandomGenerator random, String name, String topic, JobSpec.Format format, JobSpec.Mode mode) {
-        JobSpec.Source source = new JobSpec.Source(
-                topic,
-                format,
-                format == JobSpec.Format.AVRO ? AVRO_SCHEMA : null,
-                "event_time",
-                MAX_OUT_OF_ORDERNESS_MS,
-                MAX_CLOCK_SKEW_MS,
-                PRODUCER_TIMEOUT_MS,
-                FAILOVER_TIMEOUT_MS,
-                mode,
-                JobSpec.Source.EARLIEST);
+        JobSpec.Source source = new SourceBuilder(topic, format)
+                .setSchema(format == JobSpec.Format.AVRO ? AVRO_SCHEMA : null)
+                .setEventTimeField("event_time")
+                .setMaxOutOfOrdernessMs(MAX_OUT_OF_ORDERNESS_MS)
+                .setMaxClockSkewMs(MAX_CLOCK_SKEW_MS)
+                .setProducerTimeoutMs(PRODUCER_TIMEOUT_MS)
+                .setFailoverTimeoutMs(FAILOVER_TIMEOUT_MS)
+                .setMode(mode)
+                .buildSource();
         JobSpec.Deduplicate deduplicate = choosePercent(random, 75)
                 ? new JobSpec.Deduplicate(
                         "event_id",

@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
@@ -127,17 +128,14 @@ final class SampleJobs {
 
     private static JobSpec.Source createSource(
             JobSpec.Format format, @Nullable String schema, @Nullable String eventTimeField) {
-        return new JobSpec.Source(
-                INPUT_TOPIC.name(),
-                format,
-                schema,
-                eventTimeField,
-                MAX_OUT_OF_ORDERNESS_MS,
-                TIMEOUT_MS,
-                TIMEOUT_MS,
-                TIMEOUT_MS,
-                JobSpec.Mode.LIVE,
-                JobSpec.Source.EARLIEST);
+        return new SourceBuilder(INPUT_TOPIC.name(), format)
+                .setSchema(schema)
+                .setEventTimeField(eventTimeField)
+                .setMaxOutOfOrdernessMs(MAX_OUT_OF_ORDERNESS_MS)
+                .setMaxClockSkewMs(TIMEOUT_MS)
+                .setProducerTimeoutMs(TIMEOUT_MS)
+                .setFailoverTimeoutMs(TIMEOUT_MS)
+                .buildSource();
     }
 
     /** With {@code every_window} an event has one row for each slide of a size, so those sizes are a few slides. */

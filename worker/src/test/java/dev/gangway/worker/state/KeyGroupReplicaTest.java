@@ -8,6 +8,7 @@ import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.window.WindowStage;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Arrays;
 import java.util.List;
@@ -21,17 +22,12 @@ class KeyGroupReplicaTest {
             1,
             1,
             1,
-            new JobSpec.Source(
-                    "input",
-                    JobSpec.Format.JSON,
-                    null,
-                    "time",
-                    50,
-                    1_000,
-                    2_000,
-                    45_000,
-                    JobSpec.Mode.LIVE,
-                    JobSpec.Source.EARLIEST),
+            new SourceBuilder("input", JobSpec.Format.JSON)
+                    .setEventTimeField("time")
+                    .setMaxOutOfOrdernessMs(50)
+                    .setMaxClockSkewMs(1_000)
+                    .setFailoverTimeoutMs(45_000)
+                    .buildSource(),
             null,
             List.of(new JobSpec.Window(
                     1, "key", List.of(500L), List.of("count"), 100, JobSpec.Emit.ON_EVENT, "counts")),

@@ -7,6 +7,7 @@ import dev.gangway.operators.plan.JobPlan;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.RecordBatches;
@@ -28,17 +29,11 @@ final class FetchedInputTest {
             1,
             1,
             1,
-            new JobSpec.Source(
-                    "events",
-                    JobSpec.Format.JSON,
-                    null,
-                    "time",
-                    50,
-                    60_000,
-                    2_000,
-                    45_000,
-                    JobSpec.Mode.LIVE,
-                    JobSpec.Source.EARLIEST),
+            new SourceBuilder("events", JobSpec.Format.JSON)
+                    .setEventTimeField("time")
+                    .setMaxOutOfOrdernessMs(50)
+                    .setFailoverTimeoutMs(45_000)
+                    .buildSource(),
             new JobSpec.Deduplicate("id", 60_000, null),
             List.of(),
             "exceptions");

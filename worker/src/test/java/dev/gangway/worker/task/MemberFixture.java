@@ -9,6 +9,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.runtime.Address;
@@ -29,17 +30,11 @@ final class MemberFixture {
     static final int INPUT_TOPIC_ID = 1;
     static final int OUTPUT_TOPIC_ID = 2;
     static final int CHANGELOG_TOPIC_ID = 3;
-    static final JobSpec.Source SOURCE = new JobSpec.Source(
-            "events",
-            JobSpec.Format.JSON,
-            null,
-            "time",
-            50,
-            60_000,
-            2_000,
-            45_000,
-            JobSpec.Mode.LIVE,
-            JobSpec.Source.EARLIEST);
+    static final JobSpec.Source SOURCE = new SourceBuilder("events", JobSpec.Format.JSON)
+            .setEventTimeField("time")
+            .setMaxOutOfOrdernessMs(50)
+            .setFailoverTimeoutMs(45_000)
+            .buildSource();
 
     private static final Address LOG_ADDRESS = new Address("log", 1);
 

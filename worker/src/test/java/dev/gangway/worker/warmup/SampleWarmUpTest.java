@@ -3,6 +3,7 @@ package dev.gangway.worker.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.Simulator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.time.Duration;
@@ -77,17 +78,14 @@ class SampleWarmUpTest {
 
     private static JobSpec createJob(
             @Nullable String schema, JobSpec.@Nullable Deduplicate deduplicate, JobSpec.Window... windows) {
-        JobSpec.Source source = new JobSpec.Source(
-                "events",
-                schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO,
-                schema,
-                "time",
-                50,
-                60_000,
-                2_000,
-                45_000,
-                JobSpec.Mode.BACKFILL,
-                JobSpec.Source.LATEST);
+        JobSpec.Source source = new SourceBuilder("events", schema == null ? JobSpec.Format.JSON : JobSpec.Format.AVRO)
+                .setSchema(schema)
+                .setEventTimeField("time")
+                .setMaxOutOfOrdernessMs(50)
+                .setFailoverTimeoutMs(45_000)
+                .setMode(JobSpec.Mode.BACKFILL)
+                .setStartFromMs(JobSpec.Source.LATEST)
+                .buildSource();
         return new JobSpec("job", 150, 1, 600, source, deduplicate, List.of(windows), "exceptions");
     }
 }
