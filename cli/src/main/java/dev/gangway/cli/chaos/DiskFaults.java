@@ -42,7 +42,7 @@ final class DiskFaults {
     }
 
     /** Returns what was damaged, if {@code kind} does not say it. */
-    String applyFault(Fault.Kind kind, Path dataDirectory) throws IOException {
+    String applyFault(PlannedFault.Kind kind, Path dataDirectory) throws IOException {
         switch (kind) {
             case PAUSE, KILL -> {}
             case EMPTY_DATA -> FileUtils.deleteFully(dataDirectory);
@@ -61,7 +61,7 @@ final class DiskFaults {
         Files.move(newerDirectory, backup);
     }
 
-    private String damageSegment(Fault.Kind kind, Path dataDirectory) throws IOException {
+    private String damageSegment(PlannedFault.Kind kind, Path dataDirectory) throws IOException {
         List<Path> segments = listSegments(dataDirectory);
         if (segments.isEmpty()) {
             return " (it has no segment)";
@@ -74,7 +74,7 @@ final class DiskFaults {
                 new RandomAccessFile(dataDirectory.resolve(segment).toFile(), "rw")) {
             long dataBytes = Math.max(1, measureDataBytes(file));
             long position;
-            if (kind == Fault.Kind.TORN_SEGMENT) {
+            if (kind == PlannedFault.Kind.TORN_SEGMENT) {
                 position = dataBytes - 1 - random.nextLong(Math.min(dataBytes, MAX_TORN_BYTES));
                 file.setLength(position);
             } else {

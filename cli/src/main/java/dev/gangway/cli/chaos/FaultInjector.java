@@ -30,7 +30,7 @@ final class FaultInjector {
     private final DiskFaults diskFaults;
     private final Map<String, ProcessHandle> processes = new TreeMap<>();
 
-    private record Step(long timeMs, Fault fault, NodeStatus node, boolean endsFault) {}
+    private record Step(long timeMs, PlannedFault fault, NodeStatus node, boolean endsFault) {}
 
     /** Takes the backups for the first faults with an older data directory. All nodes must be running. */
     FaultInjector(VerifiedRun run, long seed) throws IOException {
@@ -48,10 +48,10 @@ final class FaultInjector {
     }
 
     /** Returns when every fault has ended, with all processes running again. */
-    void injectFaults(List<Fault> faults, ClusterStatus status) throws IOException {
+    void injectFaults(List<PlannedFault> faults, ClusterStatus status) throws IOException {
         List<NodeStatus> rankedNodes = rankNodes(status);
         List<Step> steps = new ArrayList<>();
-        for (Fault fault : faults) {
+        for (PlannedFault fault : faults) {
             NodeStatus node = rankedNodes.stream()
                     .filter(candidate -> candidate.role() == fault.role())
                     .toList()
@@ -68,7 +68,7 @@ final class FaultInjector {
                 endFault(step.fault().kind(), step.node().id());
                 if (step.node().role() == NodeRole.LOG) {
                     run.recordOutage(
-                            step.fault().kind() == Fault.Kind.PAUSE,
+                            step.fault().kind() == PlannedFault.Kind.PAUSE,
                             startMs + step.fault().startMs());
                 }
             } else {
@@ -99,9 +99,9 @@ final class FaultInjector {
         return node.leader() || node.ledShardCount() > 0 || node.usedSlotCount() > 0;
     }
 
-    private void startFault(Fault.Kind kind, NodeStatus node) throws IOException {
+    private void startFault(PlannedFault.Kind kind, NodeStatus node) throws IOException {
         requireRunning(node.id());
-        if (kind == Fault.Kind.PAUSE) {
+        if (kind == PlannedFault.Kind.PAUSE) {
             sendSignal("STOP", node.id());
         } else {
             getProcess(node.id()).destroyForcibly();
@@ -110,9 +110,9 @@ final class FaultInjector {
         run.printStep("  %s%s: %s", node.id(), leaderNote, kind.startDescription);
     }
 
-    private void endFault(Fault.Kind kind, String nodeId) throws IOException {
+    private void endFault(PlannedFault.Kind kind, String nodeId) throws IOException {
         String detail = "";
-        if (kind == Fault.Kind.PAUSE) {
+        if (kind == PlannedFault.Kind.PAUSE) {
             sendSignal("CONT", nodeId);
         } else {
             if (!Polling.waitUntil(() -> !getProcess(nodeId).isAlive(), EXIT_TIMEOUT)) {

@@ -20,7 +20,8 @@ final class FaultPlanner {
     /** The time in which a restarted node loads its data and catches up. */
     private static final int CATCH_UP_MS = 3000;
 
-    private static final List<Fault.Kind> KINDS_WITHOUT_DATA_LOSS = List.of(Fault.Kind.PAUSE, Fault.Kind.KILL);
+    private static final List<PlannedFault.Kind> KINDS_WITHOUT_DATA_LOSS =
+            List.of(PlannedFault.Kind.PAUSE, PlannedFault.Kind.KILL);
 
     enum Pattern {
         ONE_NODE,
@@ -43,11 +44,11 @@ final class FaultPlanner {
             Pattern.DURING_RECOVERY,
             Pattern.SEVERAL_AT_ONCE);
 
-    record Round(Pattern pattern, List<Fault> faults) {}
+    record Round(Pattern pattern, List<PlannedFault> faults) {}
 
     private final Random random;
     private final Map<NodeRole, Integer> nodeCounts;
-    private final List<Fault> faults = new ArrayList<>();
+    private final List<PlannedFault> faults = new ArrayList<>();
     private int roundCount;
 
     FaultPlanner(long seed, Map<NodeRole, Integer> nodeCounts) {
@@ -70,7 +71,7 @@ final class FaultPlanner {
 
     /** One fault, a second during its failover, and two more of its role while the first node catches up. */
     private void addFaultsDuringRecovery() {
-        Fault first = addRandomFault(0);
+        PlannedFault first = addRandomFault(0);
         addRandomFault(random.nextInt(FAILOVER_MS));
         addRandomFault(first.role(), first.endMs() + random.nextInt(CATCH_UP_MS));
         addRandomFault(first.role(), first.endMs() + random.nextInt(CATCH_UP_MS));
@@ -82,40 +83,41 @@ final class FaultPlanner {
             int nodeCount = countNodes(role);
             int firstRank = random.nextInt(nodeCount);
             for (int index = 0; index < nodeCount; index++) {
-                Fault.Kind kind = pauses ? Fault.Kind.PAUSE : chooseKind(role);
-                kind = !pauses && kind == Fault.Kind.PAUSE ? Fault.Kind.KILL : kind;
+                PlannedFault.Kind kind = pauses ? PlannedFault.Kind.PAUSE : chooseKind(role);
+                kind = !pauses && kind == PlannedFault.Kind.PAUSE ? PlannedFault.Kind.KILL : kind;
                 addFault(kind, role, (firstRank + index) % nodeCount, 0);
             }
         }
     }
 
-    private Fault addRandomFault(long startMs) {
+    private PlannedFault addRandomFault(long startMs) {
         return addRandomFault(chooseRole(), startMs);
     }
 
-    private Fault addRandomFault(NodeRole role, long startMs) {
+    private PlannedFault addRandomFault(NodeRole role, long startMs) {
         int rank = random.nextInt(3) == 0 ? 0 : random.nextInt(countNodes(role));
         return addFault(chooseKind(role), role, rank, startMs);
     }
 
     /** The fault begins at {@code earliestStartMs}, or else after the node's previous faults. */
-    private Fault addFault(Fault.Kind kind, NodeRole role, int rank, long earliestStartMs) {
+    private PlannedFault addFault(PlannedFault.Kind kind, NodeRole role, int rank, long earliestStartMs) {
         long startMs = earliestStartMs;
-        for (Fault previous : faults) {
+        for (PlannedFault previous : faults) {
             if (previous.role() == role && previous.rank() == rank && previous.endMs() >= startMs) {
                 startMs = previous.endMs() + 1 + random.nextInt(CATCH_UP_MS);
             }
         }
-        Fault fault = new Fault(kind, role, rank, startMs, startMs + random.nextInt(MIN_OUTAGE_MS, MAX_OUTAGE_MS));
+        PlannedFault fault =
+                new PlannedFault(kind, role, rank, startMs, startMs + random.nextInt(MIN_OUTAGE_MS, MAX_OUTAGE_MS));
         faults.add(fault);
         return fault;
     }
 
-    private Fault.Kind chooseKind(NodeRole role) {
+    private PlannedFault.Kind chooseKind(NodeRole role) {
         boolean mayLoseData = role != NodeRole.WORKER
                 && faults.stream()
                         .noneMatch(fault -> fault.role() == role && fault.kind().losesData());
-        return chooseElement(mayLoseData ? List.of(Fault.Kind.values()) : KINDS_WITHOUT_DATA_LOSS);
+        return chooseElement(mayLoseData ? List.of(PlannedFault.Kind.values()) : KINDS_WITHOUT_DATA_LOSS);
     }
 
     private <T> T chooseElement(List<T> elements) {

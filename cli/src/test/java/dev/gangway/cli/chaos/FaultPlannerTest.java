@@ -22,7 +22,7 @@ class FaultPlannerTest {
                         .filter(fault -> fault.role() != NodeRole.WORKER)
                         .map(fault -> List.of(fault.kind(), fault.role(), fault.rank()))
                         .distinct())
-                .hasSize(Fault.Kind.values().length * 2 * 3);
+                .hasSize(PlannedFault.Kind.values().length * 2 * 3);
     }
 
     @Test
@@ -30,7 +30,7 @@ class FaultPlannerTest {
         for (FaultPlanner.Round round : planRounds(1)) {
             assertThat(round.faults().stream()
                             .filter(fault -> fault.kind().losesData())
-                            .map(Fault::role))
+                            .map(PlannedFault::role))
                     .doesNotHaveDuplicates();
         }
     }
@@ -38,7 +38,7 @@ class FaultPlannerTest {
     @Test
     void faultsOfOneNodeDoNotOverlap() {
         for (FaultPlanner.Round round : planRounds(1)) {
-            for (List<Fault> faults : round.faults().stream()
+            for (List<PlannedFault> faults : round.faults().stream()
                     .collect(Collectors.groupingBy(fault -> List.of(fault.role(), fault.rank())))
                     .values()) {
                 assertThat(faults.stream()

@@ -54,7 +54,7 @@ final class Incarnation implements AutoCloseable {
     private volatile byte @Nullable [] initialSnapshot;
     private volatile @Nullable RatisStateMachine stateMachine;
     private volatile RaftServer.@Nullable Division division;
-    private volatile @Nullable String obstacle;
+    private volatile @Nullable String waitReason;
     private long nextCallId;
 
     Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, Set<Consent> consents)
@@ -98,14 +98,14 @@ final class Incarnation implements AutoCloseable {
         RaftServer.Division running = division;
         GroupIdentity chosenGroup = group;
         ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
-        LogPosition position = LogPosition.EMPTY;
+        RaftPosition position = RaftPosition.EMPTY;
         if (running != null && chosenGroup != null) {
             if (Objects.requireNonNull(stateMachine).isVoter()
                     && running.getInfo().isAlive()) {
                 role = running.getInfo().isLeaderReady() ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.VOTER;
             }
             TermIndex lastEntry = findLastEntry(running);
-            position = new LogPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
+            position = new RaftPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
         }
         return new ReplicaStatus(
                 peerId,
@@ -115,15 +115,15 @@ final class Incarnation implements AutoCloseable {
                 store.getHighestGeneration(),
                 storedLogSummaries,
                 Set.copyOf(consents),
-                obstacle);
+                waitReason);
     }
 
     List<StoredLog> getStoredLogs() {
         return storedLogs;
     }
 
-    void setObstacle(String reason) {
-        obstacle = reason;
+    void setWaitReason(String reason) {
+        waitReason = reason;
     }
 
     private static TermIndex findLastEntry(RaftServer.Division running) {
@@ -135,7 +135,7 @@ final class Incarnation implements AutoCloseable {
     /** Founds {@code newGroup} with all of {@code log} as its initial state. */
     void foundGroup(GroupIdentity newGroup, LogUnion log) throws IOException {
         initialSnapshot = relay.replayLog(log);
-        obstacle = null;
+        waitReason = null;
         group = newGroup;
         startDivision(newGroup, newGroup.founders());
     }

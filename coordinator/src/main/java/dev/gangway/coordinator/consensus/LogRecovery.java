@@ -27,7 +27,7 @@ final class LogRecovery {
         this.monitor = monitor;
     }
 
-    /** Founds the group, or else sets the incarnation's {@link ReplicaStatus#obstacle()}. */
+    /** Founds the group, or else sets the incarnation's {@link ReplicaStatus#waitReason()}. */
     void foundGroup(RecoveryPolicy.Decision.Found decision) throws IOException {
         if (decision.equals(failedDecision)) {
             return;
@@ -40,7 +40,7 @@ final class LogRecovery {
                     + selection.findRequiredPosition() + ", but can be read only through " + log.position();
             if (!decision.acceptsDataLoss()) {
                 failedDecision = decision;
-                incarnation.setObstacle(loss + "; " + RecoveryPolicy.DATA_LOSS_ADVICE);
+                incarnation.setWaitReason(loss + "; " + RecoveryPolicy.DATA_LOSS_ADVICE);
                 return;
             }
             LOG.warn("Accepting data loss: {}", loss);

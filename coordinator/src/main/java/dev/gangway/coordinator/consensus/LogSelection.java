@@ -67,7 +67,7 @@ record LogSelection(
                     .flatMap(List::stream)
                     .max(Comparator.comparing(LogSelection::findNewestPosition))
                     .orElseThrow();
-            if (!findNewestPosition(newest).equals(LogPosition.EMPTY)) {
+            if (!findNewestPosition(newest).equals(RaftPosition.EMPTY)) {
                 clusters.add(new LogSelection(config, identitiesByGroup.get(newest.groupId()), logs));
             }
         }
@@ -76,7 +76,7 @@ record LogSelection(
 
     /** Returns why the logs must not be continued with only {@code consents}, or null. */
     @Nullable
-    String findObstacle(Set<Consent> consents) {
+    String findWaitReason(Set<Consent> consents) {
         if (logsByNodeId.isEmpty()) {
             return null;
         }
@@ -112,25 +112,25 @@ record LogSelection(
                 .collect(Collectors.toSet());
     }
 
-    LogPosition findLastPosition(String nodeId) {
+    RaftPosition findLastPosition(String nodeId) {
         return findMaximum(logsByNodeId.getOrDefault(nodeId, List.of()), StoredLog.Summary::lastPosition);
     }
 
-    LogPosition findRequiredPosition() {
+    RaftPosition findRequiredPosition() {
         return findMaximum(listLogs(), StoredLog.Summary::requiredPosition);
     }
 
-    LogPosition findNewestPosition() {
+    RaftPosition findNewestPosition() {
         return findMaximum(listLogs(), LogSelection::findNewestPosition);
     }
 
-    private static LogPosition findNewestPosition(StoredLog.Summary log) {
+    private static RaftPosition findNewestPosition(StoredLog.Summary log) {
         return Collections.max(List.of(log.lastPosition(), log.requiredPosition()));
     }
 
-    private static LogPosition findMaximum(
-            List<StoredLog.Summary> logs, Function<StoredLog.Summary, LogPosition> position) {
-        return logs.stream().map(position).max(Comparator.naturalOrder()).orElse(LogPosition.EMPTY);
+    private static RaftPosition findMaximum(
+            List<StoredLog.Summary> logs, Function<StoredLog.Summary, RaftPosition> position) {
+        return logs.stream().map(position).max(Comparator.naturalOrder()).orElse(RaftPosition.EMPTY);
     }
 
     private List<StoredLog.Summary> listLogs() {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param commands those after {@code snapshot}; the last ones may be uncommitted
  */
 @SuppressWarnings("ArrayRecordComponent")
-record LogUnion(LogPosition position, byte @Nullable [] snapshot, List<byte[]> commands) {
-    private static final LogUnion EMPTY = new LogUnion(LogPosition.EMPTY, null, List.of());
+record LogUnion(RaftPosition position, byte @Nullable [] snapshot, List<byte[]> commands) {
+    private static final LogUnion EMPTY = new LogUnion(RaftPosition.EMPTY, null, List.of());
 
     private record TermIndex(long term, long index) {}
 
@@ -56,7 +56,7 @@ record LogUnion(LogPosition position, byte @Nullable [] snapshot, List<byte[]> c
     static LogUnion mergeLogs(Collection<StoredLog> logs) {
         return logs.stream().collect(Collectors.groupingBy(StoredLog::groupId)).entrySet().stream()
                 .map(group -> mergeGroup(group.getKey(), group.getValue()))
-                .filter(union -> !union.position().equals(LogPosition.EMPTY))
+                .filter(union -> !union.position().equals(RaftPosition.EMPTY))
                 .max(Comparator.comparing(LogUnion::position))
                 .orElse(EMPTY);
     }
@@ -77,7 +77,7 @@ record LogUnion(LogPosition position, byte @Nullable [] snapshot, List<byte[]> c
                 commands.addFirst(link.entry().content());
             }
         }
-        LogPosition position = LogPosition.createInGroup(
+        RaftPosition position = RaftPosition.createInGroup(
                 groupId, last.entry().term(), last.entry().index());
         return new LogUnion(position, snapshot.content(), List.copyOf(commands));
     }

@@ -65,7 +65,7 @@ final class RecoveryPolicy {
 
     private final ConsensusConfig config;
     private @Nullable Long leaderlessSinceNs;
-    private @Nullable LogPosition lastJoinPosition;
+    private @Nullable RaftPosition lastJoinPosition;
     private long lastJoinProgressNs;
 
     /** Creates the policy of one incarnation. */
@@ -155,9 +155,9 @@ final class RecoveryPolicy {
             return new Decision.Wait("waiting for a leader, or for every coordinator to report its stored log");
         }
         LogSelection selection = LogSelection.selectLogs(config, replicas);
-        String obstacle = selection.findObstacle(collectConsents(replicas));
-        if (obstacle != null) {
-            return new Decision.Wait(obstacle);
+        String waitReason = selection.findWaitReason(collectConsents(replicas));
+        if (waitReason != null) {
+            return new Decision.Wait(waitReason);
         }
         ReplicaStatus founder = Collections.max(
                 replicas,
@@ -165,7 +165,7 @@ final class RecoveryPolicy {
                         .thenComparing(ReplicaStatus::peerId));
         if (!founder.equals(self)) {
             return new Decision.Wait(Objects.requireNonNullElse(
-                    founder.obstacle(), "waiting for " + founder.findNodeId() + ", which has the most complete log"));
+                    founder.waitReason(), "waiting for " + founder.findNodeId() + ", which has the most complete log"));
         }
         long highestGeneration = replicas.stream()
                 .mapToLong(ReplicaStatus::highestGeneration)

@@ -12,17 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param highestGeneration of any group that this data directory has been used for
  * @param storedLogs those of earlier incarnations
  * @param consents that the operator has given to this replica; they apply to all
- * @param obstacle why this replica could not found a group from the stored logs
+ * @param waitReason why this replica could not found a group from the stored logs
  */
 record ReplicaStatus(
         String peerId,
         @Nullable GroupIdentity group,
         Role role,
-        LogPosition position,
+        RaftPosition position,
         long highestGeneration,
         List<StoredLog.Summary> storedLogs,
         Set<Consent> consents,
-        @Nullable String obstacle) {
+        @Nullable String waitReason) {
     enum Role {
         /** Has not applied a configuration that names it. */
         RECOVERING,

@@ -111,9 +111,9 @@ final class ReplicaSupervisor implements AutoCloseable {
             incarnation.acceptFounding(accept.group(), monitor, accept.sourceNodeId());
         } else if (decision instanceof RecoveryPolicy.Decision.Found found) {
             current.recovery().foundGroup(found);
-            String obstacle = incarnation.getStatus().obstacle();
-            if (obstacle != null) {
-                publishRecoveryStatus(obstacle);
+            String waitReason = incarnation.getStatus().waitReason();
+            if (waitReason != null) {
+                publishRecoveryStatus(waitReason);
             }
         } else if (self.role() == ReplicaStatus.Role.RECOVERING) {
             publishRecoveryStatus(((RecoveryPolicy.Decision.Wait) decision).reason() + describeMismatchedPeers());

@@ -18,8 +18,8 @@ record StoredLog(
         @Nullable ClusterIdentity cluster,
         @Nullable Entry snapshot,
         List<Entry> entries,
-        LogPosition lastPosition,
-        @Nullable LogPosition recordedCommit) {
+        RaftPosition lastPosition,
+        @Nullable RaftPosition recordedCommit) {
     /** A snapshot, or a log entry. The {@code content} of an entry without a command is empty. */
     @SuppressWarnings("ArrayRecordComponent")
     record Entry(long term, long index, byte[] content) {}
@@ -33,24 +33,24 @@ record StoredLog(
     record Summary(
             UUID groupId,
             @Nullable ClusterIdentity cluster,
-            LogPosition lastPosition,
-            LogPosition requiredPosition,
+            RaftPosition lastPosition,
+            RaftPosition requiredPosition,
             boolean witness) {}
 
     /** Whether this log can be read to its end without another replica. */
     boolean checkIntact() {
-        LogPosition readable = LogUnion.mergeLogs(List.of(this)).position();
+        RaftPosition readable = LogUnion.mergeLogs(List.of(this)).position();
         return readable.compareTo(lastPosition) >= 0 && readable.compareTo(findRequiredPosition()) >= 0;
     }
 
     Summary createSummary() {
-        boolean recordsCommit = recordedCommit != null && !recordedCommit.equals(LogPosition.EMPTY);
+        boolean recordsCommit = recordedCommit != null && !recordedCommit.equals(RaftPosition.EMPTY);
         boolean witness = recordsCommit || (snapshot != null && checkIntact());
         return new Summary(groupId, cluster, lastPosition, findRequiredPosition(), witness);
     }
 
     /** Without a record, every entry may have been committed. */
-    private LogPosition findRequiredPosition() {
+    private RaftPosition findRequiredPosition() {
         return recordedCommit == null ? lastPosition : recordedCommit;
     }
 }

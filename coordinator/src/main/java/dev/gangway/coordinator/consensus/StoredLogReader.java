@@ -54,12 +54,12 @@ final class StoredLogReader {
         }
         UUID groupId = UUID.fromString(groupDirectory.toFile().getName());
         List<StoredLog.Entry> entries = reader.listCurrentEntries();
-        LogPosition lastPosition =
-                LogPosition.createInGroup(groupId, reader.newestSnapshot.getTerm(), reader.newestSnapshot.getIndex());
+        RaftPosition lastPosition =
+                RaftPosition.createInGroup(groupId, reader.newestSnapshot.getTerm(), reader.newestSnapshot.getIndex());
         if (!entries.isEmpty()) {
             StoredLog.Entry last = entries.get(entries.size() - 1);
             lastPosition = Collections.max(
-                    List.of(lastPosition, LogPosition.createInGroup(groupId, last.term(), last.index())));
+                    List.of(lastPosition, RaftPosition.createInGroup(groupId, last.term(), last.index())));
         }
         TermIndex commit = CommitRecord.readPosition(groupDirectory);
         return new StoredLog(
@@ -68,7 +68,7 @@ final class StoredLogReader {
                 reader.snapshot,
                 entries,
                 lastPosition,
-                commit == null ? null : LogPosition.createInGroup(groupId, commit.getTerm(), commit.getIndex()));
+                commit == null ? null : RaftPosition.createInGroup(groupId, commit.getTerm(), commit.getIndex()));
     }
 
     private void readSnapshot() throws IOException {

@@ -192,9 +192,9 @@ public final class AttemptDriver {
             return;
         }
         for (WorkerSession session : sessions) {
-            Map<Long, WorkerSession.AssignedAttempt> held = session.getAssignedAttempts();
-            held.values().removeIf(attempt -> attempt.jobId() == deployment.jobId());
-            held.put(getAttempt(), new WorkerSession.AssignedAttempt(deployment.jobId(), false));
+            Map<Long, WorkerSession.AssignedAttempt> assigned = session.getAssignedAttempts();
+            assigned.values().removeIf(attempt -> attempt.jobId() == deployment.jobId());
+            assigned.put(getAttempt(), new WorkerSession.AssignedAttempt(deployment.jobId(), false));
         }
         if (isStarted()) {
             Session.broadcastMessage(sessions, new CoordinatorMessage.Start(getAttempt()));

@@ -36,17 +36,17 @@ final class StandbyAssigner {
     /**
      * Returns the standby of each key group of one stage, or {@link KeyGroupAssigner#NO_OWNER}.
      *
-     * @param holders arrays of members that already have each key group's state, best first. A holder stays up to its
+     * @param preferredMembers arrays of members that already have each key group's state, best first. Such a member stays up to its
      *     fair share
      */
-    int[] assignStandbys(int[] taskCounts, int[] owners, List<int[]> holders) {
+    int[] assignStandbys(int[] taskCounts, int[] owners, List<int[]> preferredMembers) {
         int parallelism = Arrays.stream(taskCounts).sum();
         int[] domains = findFailureDomains(taskCounts);
         int[] freeCounts = new int[taskCounts.length];
         Arrays.setAll(freeCounts, member -> (taskCounts[member] * owners.length + parallelism - 1) / parallelism);
         int[] standbys = new int[owners.length];
         Arrays.fill(standbys, NO_OWNER);
-        for (int[] members : holders) {
+        for (int[] members : preferredMembers) {
             for (int keyGroup = 0; keyGroup < owners.length; keyGroup++) {
                 int member = members[keyGroup];
                 if (standbys[keyGroup] == NO_OWNER

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Aborts the attempts that a worker holds and no longer needs. */
+/** Aborts the attempts that a worker has and no longer needs. */
 final class StaleAttempts {
     private StaleAttempts() {}
 
@@ -28,11 +28,11 @@ final class StaleAttempts {
             if (attempt > metadata.getLastAttempt()) {
                 continue;
             }
-            AssignedAttempt held = requireNonNull(assignedAttempts.get(attempt));
-            Job job = findJob(metadata, attempt, held);
+            AssignedAttempt assigned = requireNonNull(assignedAttempts.get(attempt));
+            Job job = findJob(metadata, attempt, assigned);
             // The state of a waiting copy gets outdated while the other copy runs.
             if (job != null && job.state() == JobState.WAITING_FOR_SLOTS && metadata.findActiveCopy(job) == null) {
-                if (!held.stopped()) {
+                if (!assigned.stopped()) {
                     assignedAttempts.put(attempt, new AssignedAttempt(job.id(), true));
                     session.sendMessage(new CoordinatorMessage.Abort(attempt, true));
                 }
@@ -43,9 +43,9 @@ final class StaleAttempts {
         }
     }
 
-    private static @Nullable Job findJob(Metadata metadata, long attempt, AssignedAttempt held) {
-        if (held.jobId() != WorkerSession.UNKNOWN_JOB) {
-            return metadata.findJob(held.jobId());
+    private static @Nullable Job findJob(Metadata metadata, long attempt, AssignedAttempt assigned) {
+        if (assigned.jobId() != WorkerSession.UNKNOWN_JOB) {
+            return metadata.findJob(assigned.jobId());
         }
         return metadata.getCopiesAndFills().stream()
                 .filter(job -> job.attempt().groupAttempt() == attempt)

@@ -50,6 +50,6 @@ class LogUnionTest {
             }
         }
         return new StoredLog(
-                new UUID(1, 1), null, new StoredLog.Entry(0, 0, new byte[0]), entries, LogPosition.EMPTY, null);
+                new UUID(1, 1), null, new StoredLog.Entry(0, 0, new byte[0]), entries, RaftPosition.EMPTY, null);
     }
 }

@@ -22,13 +22,13 @@ import java.util.stream.IntStream;
  */
 final class RecoveryModel {
     /** A stored log. {@code values} includes the initial snapshot. */
-    private record Log(LogPosition position, List<Integer> values) {}
+    private record Log(RaftPosition position, List<Integer> values) {}
 
     private record Disk(Log log, long highestGeneration) {}
 
     private record Response(ReplicaStatus status, long requestNs) {}
 
-    private static final Log EMPTY_LOG = new Log(LogPosition.EMPTY, List.of());
+    private static final Log EMPTY_LOG = new Log(RaftPosition.EMPTY, List.of());
 
     private static final class Group {
         final List<String> voters;
@@ -85,7 +85,7 @@ final class RecoveryModel {
             assertThat(group).as("second group of one incarnation").isNull();
             group = identity;
             highestGeneration = Math.max(highestGeneration, identity.generation());
-            runningLog = new Log(new LogPosition(identity.generation(), 0, 0), values);
+            runningLog = new Log(new RaftPosition(identity.generation(), 0, 0), values);
         }
 
         ReplicaStatus getStatus() {
@@ -97,7 +97,7 @@ final class RecoveryModel {
                     peerId,
                     group,
                     role,
-                    group == null ? LogPosition.EMPTY : runningLog.position(),
+                    group == null ? RaftPosition.EMPTY : runningLog.position(),
                     highestGeneration,
                     summarizeStoredLog(),
                     consents,
@@ -105,8 +105,8 @@ final class RecoveryModel {
         }
 
         List<StoredLog.Summary> summarizeStoredLog() {
-            LogPosition position = storedLog.position();
-            return position.equals(LogPosition.EMPTY)
+            RaftPosition position = storedLog.position();
+            return position.equals(RaftPosition.EMPTY)
                     ? List.of()
                     : List.of(new StoredLog.Summary(
                             new UUID(position.generation(), 0), createCluster(), position, position, true));
@@ -236,7 +236,7 @@ final class RecoveryModel {
         List<Integer> values = new ArrayList<>(leader.runningLog.values());
         values.add(nextId++);
         Log log = new Log(
-                new LogPosition(
+                new RaftPosition(
                         leader.group.generation(),
                         group.term,
                         leader.runningLog.position().index() + 1),

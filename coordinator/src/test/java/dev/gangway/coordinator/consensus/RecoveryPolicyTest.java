@@ -39,7 +39,7 @@ class RecoveryPolicyTest {
                 peerId,
                 new GroupIdentity(1, 1, List.of(), new ClusterIdentity("cluster", Map.of())),
                 role,
-                new LogPosition(1, 1, index),
+                new RaftPosition(1, 1, index),
                 1,
                 List.of(),
                 Set.of(),

@@ -83,7 +83,7 @@ final class TestCluster implements AutoCloseable {
                 PeerIds.createPeerId(nodeId, "unresponsive"),
                 fetchGroup(nodeId),
                 ReplicaStatus.Role.RECOVERING,
-                LogPosition.EMPTY,
+                RaftPosition.EMPTY,
                 0,
                 List.of(),
                 Set.of(),

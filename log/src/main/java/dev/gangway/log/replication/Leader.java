@@ -77,11 +77,11 @@ public final class Leader {
         createdNs = node.getNanoTime();
         flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
-        applyHolders();
+        applyReplicaSet();
     }
 
     /** Follows a change of the shard's voters or learners, without ending the term. */
-    void applyHolders() {
+    void applyReplicaSet() {
         List<String> newPeerIds = new ArrayList<>(node.findPeerIds(getShard()));
         for (FollowerLink link : List.copyOf(links)) {
             if (!newPeerIds.remove(link.getPeerId())) {

@@ -153,7 +153,7 @@ public final class Replica implements ShardLog.Listener {
             promiseTerm(shard.leaderEpoch() << ELECTION_COUNT_BITS);
             startElection();
         } else if (leader != null) {
-            leader.applyHolders();
+            leader.applyReplicaSet();
         }
     }
 

@@ -25,8 +25,8 @@ final class TimeBucket {
     private byte[] array;
     private int length = LIST_HEADS_BYTES;
 
-    /** Bit i is set if records of {@code startTime + i} are held. */
-    private int heldMask;
+    /** Bit i is set if records of {@code startTime + i} are pending. */
+    private int pendingMask;
 
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -51,12 +51,12 @@ final class TimeBucket {
     }
 
     boolean isEmpty() {
-        return heldMask == 0;
+        return pendingMask == 0;
     }
 
     /** Requires a held record. */
     long getEarliestTime() {
-        return startTime + Integer.numberOfTrailingZeros(heldMask);
+        return startTime + Integer.numberOfTrailingZeros(pendingMask);
     }
 
     int getUsedBytes() {
@@ -74,14 +74,14 @@ final class TimeBucket {
         Bytes.putInt(array, length + Integer.BYTES, recordLength);
         Bytes.copyPadded(record, offset, array, recordOffset, recordLength);
         Bytes.putInt(array, timeIndex * Integer.BYTES, recordOffset);
-        heldMask |= 1 << timeIndex;
+        pendingMask |= 1 << timeIndex;
         length = newLength;
     }
 
     /** Moves the records below {@code watermark}, which is above the start time, to {@code released}. */
     void releaseRecords(long watermark, ReleasedRecords released) {
-        int dueMask = heldMask & (int) ((1L << Math.min(watermark - startTime, WIDTH_MS)) - 1);
-        heldMask &= ~dueMask;
+        int dueMask = pendingMask & (int) ((1L << Math.min(watermark - startTime, WIDTH_MS)) - 1);
+        pendingMask &= ~dueMask;
         prefetchRecords();
         released.resetBatch(array);
         for (int timeIndex = WIDTH_MS - 1; timeIndex >= 0; timeIndex--) {

@@ -26,16 +26,16 @@ public record ShardDeletions(IdRanges shardIds, List<RetiredReplica> retiredRepl
                         .toList());
     }
 
-    /** Retires the holders that {@code next} drops, and reinstates those that it adds. */
+    /** Retires the replicaNodes that {@code next} drops, and reinstates those that it adds. */
     public ShardDeletions applyPlacement(ShardInfo previous, ShardInfo next) {
-        List<String> holders = next.listReplicaNodes();
+        List<String> replicaNodes = next.listReplicaNodes();
         Stream<RetiredReplica> candidates = Stream.concat(
                 retiredReplicas.stream(),
                 previous.listReplicaNodes().stream().map(nodeId -> new RetiredReplica(next.id(), nodeId)));
         return new ShardDeletions(
                 shardIds,
                 candidates
-                        .filter(replica -> replica.shardId != next.id() || !holders.contains(replica.nodeId))
+                        .filter(replica -> replica.shardId != next.id() || !replicaNodes.contains(replica.nodeId))
                         .toList());
     }
 }

@@ -283,8 +283,8 @@ final class ConsumerGroup {
     }
 
     private boolean isFenced(String memberId, @Nullable String instanceId) {
-        ConsumerGroupMember holder = findStaticMember(instanceId);
-        return holder != null && !holder.getId().equals(memberId);
+        ConsumerGroupMember staticMember = findStaticMember(instanceId);
+        return staticMember != null && !staticMember.getId().equals(memberId);
     }
 
     /** The first protocol of {@code candidate} that every other member supports. */

@@ -15,13 +15,13 @@ import org.slf4j.LoggerFactory;
 public final class KafkaServer {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaServer.class);
     private static final int MAX_CONNECTIONS = 4096;
-    private static final long MAX_HELD_REQUEST_BYTES = 64 << 20;
+    private static final long MAX_WAITING_REQUEST_BYTES = 64 << 20;
 
     private final Environment environment;
     private final ApiTable apis;
     private final PartitionService service;
     private final ResponseBudget responses;
-    private final ConnectionBudget requests = new ConnectionBudget(MAX_HELD_REQUEST_BYTES);
+    private final ConnectionBudget requests = new ConnectionBudget(MAX_WAITING_REQUEST_BYTES);
     private final Map<Long, KafkaConnection> connectionsById = new LinkedHashMap<>();
 
     public KafkaServer(Environment environment, ApiTable apis, PartitionService service, ResponseBudget responses) {

@@ -8,16 +8,16 @@ import java.util.UUID;
  *
  * @param generation numbers the Raft groups that have continued the log, one after another
  */
-record LogPosition(long generation, long term, long index) implements Comparable<LogPosition> {
-    static final LogPosition EMPTY = new LogPosition(0, 0, 0);
+record RaftPosition(long generation, long term, long index) implements Comparable<RaftPosition> {
+    static final RaftPosition EMPTY = new RaftPosition(0, 0, 0);
 
-    private static final Comparator<LogPosition> ORDER = Comparator.comparingLong(LogPosition::generation)
-            .thenComparingLong(LogPosition::term)
-            .thenComparingLong(LogPosition::index);
+    private static final Comparator<RaftPosition> ORDER = Comparator.comparingLong(RaftPosition::generation)
+            .thenComparingLong(RaftPosition::term)
+            .thenComparingLong(RaftPosition::index);
 
     /** A group that never had a leader has only its initial snapshot, at term 0, and has committed nothing. */
-    static LogPosition createInGroup(UUID groupId, long term, long index) {
-        return term == 0 ? EMPTY : new LogPosition(GroupIdentity.extractGeneration(groupId), term, index);
+    static RaftPosition createInGroup(UUID groupId, long term, long index) {
+        return term == 0 ? EMPTY : new RaftPosition(GroupIdentity.extractGeneration(groupId), term, index);
     }
 
     @Override
@@ -26,7 +26,7 @@ record LogPosition(long generation, long term, long index) implements Comparable
     }
 
     @Override
-    public int compareTo(LogPosition other) {
+    public int compareTo(RaftPosition other) {
         return ORDER.compare(this, other);
     }
 }

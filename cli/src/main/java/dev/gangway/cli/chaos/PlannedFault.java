@@ -7,7 +7,7 @@ import dev.gangway.protocol.admin.NodeStatus.NodeRole;
  *
  * @param rank selects the node among those of {@code role}; 0 is a leader, or a worker with tasks
  */
-record Fault(Kind kind, NodeRole role, int rank, long startMs, long endMs) {
+record PlannedFault(Kind kind, NodeRole role, int rank, long startMs, long endMs) {
     enum Kind {
         PAUSE("SIGSTOP", "SIGCONT"),
         KILL("SIGKILL", "restart with its data"),
