@@ -23,24 +23,4 @@ public record WorkerConfig(
         List<Address> coordinators,
         long memoryLimitBytes,
         boolean standbyCopies,
-        TaskPolicy policy) {
-    public WorkerConfig(
-            String nodeId,
-            String host,
-            @Nullable String zone,
-            int slotCount,
-            List<Address> loopAddresses,
-            List<Address> coordinators,
-            long memoryLimitBytes) {
-        this(
-                nodeId,
-                host,
-                zone,
-                slotCount,
-                loopAddresses,
-                coordinators,
-                memoryLimitBytes,
-                Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
-                TaskPolicy.DEFAULT);
-    }
-}
+        TaskPolicy policy) {}

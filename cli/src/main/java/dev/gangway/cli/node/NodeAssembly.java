@@ -22,6 +22,7 @@ import dev.gangway.runtime.netty.NettyRuntime;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
+import dev.gangway.worker.task.TaskPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -146,7 +147,9 @@ public final class NodeAssembly {
                 requireNonNull(config.slots()),
                 loopAddresses,
                 config.listControlAddresses(),
-                computeMemoryLimitBytes());
+                computeMemoryLimitBytes(),
+                Boolean.parseBoolean(System.getProperty("gangway.standbyCopies", "true")),
+                TaskPolicy.DEFAULT);
         List<Environment> dataLoops = IntStream.range(0, loopAddresses.size())
                 .mapToObj(index -> createEnvironment("data-" + index, 0))
                 .toList();

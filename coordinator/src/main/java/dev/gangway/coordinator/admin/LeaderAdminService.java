@@ -1,23 +1,18 @@
 package dev.gangway.coordinator.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Membership;
-import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.NodeMode;
-import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminEndpoint;
-import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
@@ -37,10 +32,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The administrative commands during one leader term. A refusal is thrown rather than returned as a failed future.
@@ -48,15 +39,12 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the coordinator's event loop. {@link DispatchingAdminService} is the entry for other threads.
  */
 public final class LeaderAdminService implements AdminService {
-    private static final Logger LOG = LoggerFactory.getLogger(LeaderAdminService.class);
-    private static final long POLL_INTERVAL_MS = 20;
 
     private final LeaderClock clock;
     private final MetadataStore store;
-    private final Membership membership;
     private final MovePlanner movePlanner;
     private final CoordinatorGroup coordinators;
-    private final PendingResults pendingResults;
+    private final RequestExecutor requests;
     private final JobOperations jobOperations;
     private final NodeOperations nodeOperations;
     private final DataLossOperations dataLossOperations;
@@ -73,22 +61,20 @@ public final class LeaderAdminService implements AdminService {
             CoordinatorGroup coordinators) {
         this.clock = clock;
         this.store = store;
-        this.membership = membership;
         this.movePlanner = movePlanner;
         this.coordinators = coordinators;
-        pendingResults = new PendingResults(clock);
         jobOperations = new JobOperations(clock, membership, scheduler);
         nodeOperations = new NodeOperations(membership, coordinators);
         dataLossOperations = new DataLossOperations(clock, membership);
         jobReader = new JobStatusReader(clock, store, membership, executor, movePlanner);
         new IncidentRecorder(clock, store, membership, jobReader).start();
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
-        clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
+        requests = new RequestExecutor(clock, store, membership, dataLossOperations);
     }
 
     /** Ends the term. */
     public void failPendingCommands(AdminException failure) {
-        pendingResults.failAll(failure);
+        requests.failPendingRequests(failure);
     }
 
     @Override
@@ -99,49 +85,16 @@ public final class LeaderAdminService implements AdminService {
     @Override
     public CompletableFuture<JobStatus> submitJob(AdminRequest.SubmitJob request) {
         JobOperations.validateSpec(request.spec());
-        RequestRecord record = acceptRequest(AdminEndpoint.SUBMIT_JOB, request);
-        Consumer<Transaction> decision = transaction -> jobOperations.submitJob(transaction, request.spec(), record);
-        CompletableFuture<JobStatus> result =
-                awaitRequest(record, () -> findSubmittedJob(request.spec().name()));
-        // A trial run refuses at once. An admission waits until it is known which idle workers are alive.
-        if (decideSubmission(record, decision, result) != null) {
-            membership.probeWorkers(() -> {
-                Transaction transaction = decideSubmission(record, decision, result);
-                if (transaction != null) {
-                    proposeRequest(transaction, record);
-                }
-            });
-        }
-        return result;
-    }
-
-    /**
-     * Returns the transaction that admits the job, or else null. A refusal is committed before the client gets it, so
-     * that neither a deposed leader nor a delayed copy of the request can contradict it.
-     */
-    private @Nullable Transaction decideSubmission(
-            RequestRecord record, Consumer<Transaction> decision, CompletableFuture<JobStatus> result) {
-        if (result.isDone() || store.getProposed().getRequests().findRequest(record.id()) != null) {
-            return null;
-        }
-        try {
-            Transaction transaction = buildTransaction(decision);
-            dataLossOperations.requireConfirmedMetadata();
-            return transaction;
-        } catch (AdminException e) {
-            if (e.getError().kind() == Kind.UNAVAILABLE) {
-                result.completeExceptionally(e);
-            } else {
-                proposeRequest(store.beginTransaction(), record.withRefusal(e.getError()));
-            }
-            return null;
-        }
+        return requests.executeSubmission(
+                request,
+                (transaction, record) -> jobOperations.submitJob(transaction, request.spec(), record),
+                () -> findSubmittedJob(request.spec().name()));
     }
 
     @Override
     public CompletableFuture<JobStatus> updateJob(AdminRequest.UpdateJob request) {
         JobOperations.validateSpec(request.spec());
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.UPDATE_JOB,
                 request,
                 transaction -> jobOperations.updateJob(transaction, request.spec()),
@@ -153,17 +106,14 @@ public final class LeaderAdminService implements AdminService {
         JobOperations.validateSpec(request.spec());
         dataLossOperations.requireCurrentMetadata();
         Job job = JobOperations.requireJob(store.getProposed(), request.spec().name());
-        Transaction trial = buildTransaction(transaction -> jobOperations.updateJob(transaction, request.spec()));
-        if (trial.getChanges().stream().anyMatch(this::allocatesIds)) {
-            dataLossOperations.requireConfirmedMetadata();
-        }
+        Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request.spec()));
         return CompletableFuture.completedFuture(new UpdatePlan(
                 job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id())));
     }
 
     @Override
     public CompletableFuture<JobStatus> cancelJob(AdminRequest.ChangeJob request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.CANCEL_JOB,
                 request,
                 transaction -> jobOperations.cancelJob(transaction, request.name()),
@@ -172,7 +122,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> suspendJob(AdminRequest.ChangeJob request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.SUSPEND_JOB,
                 request,
                 transaction -> jobOperations.suspendJob(transaction, request.name()),
@@ -181,7 +131,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<JobStatus> resumeJob(AdminRequest.ChangeJob request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.RESUME_JOB,
                 request,
                 transaction -> jobOperations.resumeJob(transaction, request.name()),
@@ -209,7 +159,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<TopicStatus> createTopic(AdminRequest.CreateTopic request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.CREATE_TOPIC,
                 request,
                 transaction -> TopicOperations.createInputTopic(transaction, request),
@@ -219,7 +169,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<TopicStatus> alterTopic(AdminRequest.AlterTopic request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.ALTER_TOPIC,
                 request,
                 transaction -> {
@@ -240,7 +190,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<Void> deleteTopic(AdminRequest.DeleteTopic request) {
-        return executeRequest(
+        return requests.executeRequest(
                         AdminEndpoint.DELETE_TOPIC,
                         request,
                         transaction -> TopicOperations.deleteTopic(transaction, request.name()),
@@ -312,7 +262,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<DataLossReport> acceptDataLoss(AdminRequest.AcceptDataLoss request) {
-        return executeRequest(
+        return requests.executeRequest(
                 AdminEndpoint.ACCEPT_DATA_LOSS,
                 request,
                 dataLossOperations::acceptDataLoss,
@@ -324,75 +274,8 @@ public final class LeaderAdminService implements AdminService {
         if (request.nodeId() == null) {
             throw new AdminException(Kind.INVALID, "node_id is missing");
         }
-        return executeRequest(
+        return requests.executeRequest(
                 command, request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
-    }
-
-    /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
-    private <T> CompletableFuture<T> executeRequest(
-            AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
-        RequestRecord record = acceptRequest(command, request);
-        if (!RequestDigests.checkRetry(store.getProposed(), record)) {
-            Transaction transaction = buildTransaction(decision);
-            if (command != AdminEndpoint.ACCEPT_DATA_LOSS
-                    && transaction.getChanges().stream().anyMatch(this::allocatesIds)) {
-                dataLossOperations.requireConfirmedMetadata();
-            }
-            proposeRequest(transaction, record);
-        }
-        return awaitRequest(record, result);
-    }
-
-    private RequestRecord acceptRequest(AdminEndpoint command, AdminRequest request) {
-        RequestRecord record = RequestDigests.createRecord(command, request);
-        if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
-            dataLossOperations.requireCurrentMetadata();
-        }
-        if (store.isBacklogged() || pendingResults.isFull()) {
-            throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
-        }
-        return record;
-    }
-
-    private void proposeRequest(Transaction transaction, RequestRecord record) {
-        transaction.addChange(new Change.PutRequest(record));
-        store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
-    }
-
-    private <T> CompletableFuture<T> awaitRequest(RequestRecord record, Supplier<Optional<T>> result) {
-        return pendingResults.awaitResult(() -> {
-            if (!RequestDigests.checkRetry(store.getCommitted(), record)) {
-                return Optional.empty();
-            }
-            AdminError refusal = requireNonNull(
-                            store.getCommitted().getRequests().findRequest(record.id()))
-                    .refusal();
-            if (refusal != null) {
-                throw new AdminException(refusal);
-            }
-            return result.get();
-        });
-    }
-
-    /** Whether {@code change} would give a node an id that lost metadata may have used. */
-    private boolean allocatesIds(Change change) {
-        return (change instanceof Change.BeginAttempt attempt && attempt.group() != null)
-                || (change instanceof Change.PutTopic put
-                        && store.getProposed().findTopic(put.topic().info().id()) == null);
-    }
-
-    /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */
-    private Transaction buildTransaction(Consumer<Transaction> decision) {
-        Transaction transaction = store.beginTransaction();
-        try {
-            decision.accept(transaction);
-            return transaction;
-        } catch (AdminException e) {
-            throw e;
-        } catch (RuntimeException e) {
-            LOG.error("An administrative command failed unexpectedly", e);
-            throw new AdminException(Kind.INVALID, "the coordinator cannot process the command: " + e);
-        }
     }
 
     /** A job that has committed was submitted successfully, whatever has happened to it since. */

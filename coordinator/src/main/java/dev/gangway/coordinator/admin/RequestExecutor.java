@@ -1,0 +1,172 @@
+package dev.gangway.coordinator.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.RequestRecord;
+import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.protocol.admin.AdminEndpoint;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminError.Kind;
+import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies each administrative request once, however often a client repeats it. A request's record is committed in the
+ * same command as its changes, and the client gets its result only after that commit.
+ */
+final class RequestExecutor {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestExecutor.class);
+    private static final long POLL_INTERVAL_MS = 20;
+
+    private final MetadataStore store;
+    private final Membership membership;
+    private final DataLossOperations dataLossOperations;
+    private final PendingResults pendingResults;
+
+    RequestExecutor(
+            LeaderClock clock, MetadataStore store, Membership membership, DataLossOperations dataLossOperations) {
+        this.store = store;
+        this.membership = membership;
+        this.dataLossOperations = dataLossOperations;
+        pendingResults = new PendingResults(clock);
+        clock.schedulePeriodicTask(POLL_INTERVAL_MS, pendingResults::pollResults);
+    }
+
+    void failPendingRequests(AdminException failure) {
+        pendingResults.failAll(failure);
+    }
+
+    /** Proposes the decision unless the request is a retry, and polls {@code result} from its commit on. */
+    <T> CompletableFuture<T> executeRequest(
+            AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
+        RequestRecord record = acceptRequest(command, request);
+        if (!RequestDigests.checkRetry(store.getProposed(), record)) {
+            Transaction transaction = buildTransaction(decision);
+            if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
+                requireSafeIds(transaction);
+            }
+            proposeRequest(transaction, record);
+        }
+        return awaitRequest(record, result);
+    }
+
+    /** As {@link #executeRequest}, but an admission waits until it is known which idle workers are alive. */
+    <T> CompletableFuture<T> executeSubmission(
+            AdminRequest.SubmitJob request,
+            BiConsumer<Transaction, RequestRecord> admission,
+            Supplier<Optional<T>> submittedJob) {
+        RequestRecord record = acceptRequest(AdminEndpoint.SUBMIT_JOB, request);
+        Consumer<Transaction> decision = transaction -> admission.accept(transaction, record);
+        CompletableFuture<T> result = awaitRequest(record, submittedJob);
+        // A trial run refuses at once.
+        if (decideSubmission(record, decision, result) != null) {
+            membership.probeWorkers(() -> {
+                Transaction transaction = decideSubmission(record, decision, result);
+                if (transaction != null) {
+                    proposeRequest(transaction, record);
+                }
+            });
+        }
+        return result;
+    }
+
+    /** Returns what {@link #executeRequest} would propose, or refuses as it would. */
+    Transaction buildTrial(Consumer<Transaction> decision) {
+        Transaction transaction = buildTransaction(decision);
+        requireSafeIds(transaction);
+        return transaction;
+    }
+
+    /**
+     * Returns the transaction that admits the job, or else null. A refusal is committed before the client gets it, so
+     * that neither a deposed leader nor a delayed copy of the request can contradict it.
+     */
+    private @Nullable Transaction decideSubmission(
+            RequestRecord record, Consumer<Transaction> decision, CompletableFuture<?> result) {
+        if (result.isDone() || store.getProposed().getRequests().findRequest(record.id()) != null) {
+            return null;
+        }
+        try {
+            Transaction transaction = buildTransaction(decision);
+            dataLossOperations.requireConfirmedMetadata();
+            return transaction;
+        } catch (AdminException e) {
+            if (e.getError().kind() == Kind.UNAVAILABLE) {
+                result.completeExceptionally(e);
+            } else {
+                proposeRequest(store.beginTransaction(), record.withRefusal(e.getError()));
+            }
+            return null;
+        }
+    }
+
+    private RequestRecord acceptRequest(AdminEndpoint command, AdminRequest request) {
+        RequestRecord record = RequestDigests.createRecord(command, request);
+        if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
+            dataLossOperations.requireCurrentMetadata();
+        }
+        if (store.isBacklogged() || pendingResults.isFull()) {
+            throw new AdminException(Kind.UNAVAILABLE, "too many commands are pending");
+        }
+        return record;
+    }
+
+    private void proposeRequest(Transaction transaction, RequestRecord record) {
+        transaction.addChange(new Change.PutRequest(record));
+        store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
+    }
+
+    private <T> CompletableFuture<T> awaitRequest(RequestRecord record, Supplier<Optional<T>> result) {
+        return pendingResults.awaitResult(() -> {
+            if (!RequestDigests.checkRetry(store.getCommitted(), record)) {
+                return Optional.empty();
+            }
+            AdminError refusal = requireNonNull(
+                            store.getCommitted().getRequests().findRequest(record.id()))
+                    .refusal();
+            if (refusal != null) {
+                throw new AdminException(refusal);
+            }
+            return result.get();
+        });
+    }
+
+    private void requireSafeIds(Transaction transaction) {
+        if (transaction.getChanges().stream().anyMatch(this::allocatesIds)) {
+            dataLossOperations.requireConfirmedMetadata();
+        }
+    }
+
+    /** Whether {@code change} would give a node an id that lost metadata may have used. */
+    private boolean allocatesIds(Change change) {
+        return (change instanceof Change.BeginAttempt attempt && attempt.group() != null)
+                || (change instanceof Change.PutTopic put
+                        && store.getProposed().findTopic(put.topic().info().id()) == null);
+    }
+
+    /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */
+    private Transaction buildTransaction(Consumer<Transaction> decision) {
+        Transaction transaction = store.beginTransaction();
+        try {
+            decision.accept(transaction);
+            return transaction;
+        } catch (AdminException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOG.error("An administrative command failed unexpectedly", e);
+            throw new AdminException(Kind.INVALID, "the coordinator cannot process the command: " + e);
+        }
+    }
+}
