@@ -80,8 +80,10 @@ final class Browser implements AutoCloseable {
             // Chromium does not start as root with its sandbox.
             command.add("--no-sandbox");
         }
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // A killed Chromium leaves its temporary files.
+        builder.environment().put("TMPDIR", profileDirectory.toString());
+        return builder.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }
