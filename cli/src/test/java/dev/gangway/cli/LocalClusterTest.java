@@ -69,7 +69,9 @@ class LocalClusterTest {
         assertThat(runForJson("cluster", "stop").path("stopped_node_count").asInt())
                 .isEqualTo(3);
         assertThat(runForJson("cluster", "status").findValues("pid")).hasSize(3).allMatch(JsonNode::isNull);
+        Path staleLibrary = Files.createFile(directory.resolve("a cluster/tmp/log-0/libcodec.so"));
         runSuccessfully("cluster", "start");
+        assertThat(staleLibrary).doesNotExist();
         waitUntilJobRuns();
         assertThat(consumeTopic("unique-authorizations")).hasSize(2);
     }

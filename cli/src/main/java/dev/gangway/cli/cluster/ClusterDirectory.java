@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a local cluster: {@code cluster.json}, {@code bootstrap-servers} for scripts, and for each node
- * {@code config/ID.yaml}, {@code logs/ID.log} and {@code data/ID/}. The cluster uses TLS if {@code tls/} exists.
+ * {@code config/ID.yaml}, {@code logs/ID.log}, {@code tmp/ID/} and {@code data/ID/}. The cluster uses TLS if {@code tls/} exists.
  */
 final class ClusterDirectory {
     private static final int FORMAT_VERSION = 1;
@@ -121,6 +121,10 @@ final class ClusterDirectory {
 
     Path getLogFile(String nodeId) {
         return root.resolve("logs").resolve(nodeId + ".log");
+    }
+
+    Path getTemporaryDirectory(String nodeId) {
+        return root.resolve("tmp").resolve(nodeId);
     }
 
     Path getDataDirectory(String nodeId) {

@@ -1,13 +1,11 @@
 package dev.gangway.cli.cluster;
 
+import dev.gangway.cli.cluster.ClusterReadiness.CoordinatorProbe;
 import dev.gangway.cli.cluster.NodeProcesses.StartedNode;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.Polling;
 import dev.gangway.cli.node.NodeConfig;
 import dev.gangway.cli.tls.TlsFiles;
-import dev.gangway.protocol.admin.AdminClient;
-import dev.gangway.protocol.admin.AdminException;
-import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.runtime.Role;
 import java.io.Closeable;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +31,6 @@ public final class LocalCluster {
     /** A killed process keeps its ports until the kernel has freed its memory. */
     private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
-
     private final ClusterDirectory directory;
     private final ClusterSettings settings;
     private final ClusterLayout layout;
@@ -43,10 +38,7 @@ public final class LocalCluster {
     private final List<NodeConfig> nodes;
     private final NodeProcesses processes;
     private final @Nullable SSLContext sslContext;
-
-    /** The active coordinator's answer, or else why there is none. */
-    private record CoordinatorProbe(
-            @Nullable ClusterStatus status, @Nullable String error) {}
+    private final ClusterReadiness readiness;
 
     private LocalCluster(ClusterDirectory directory, ClusterSettings settings) {
         this.directory = directory;
@@ -57,6 +49,7 @@ public final class LocalCluster {
         TlsFiles adminFiles = directory.findTlsFiles(Role.ADMIN);
         sslContext = adminFiles == null ? null : adminFiles.createClientContext();
         processes = new NodeProcesses(directory);
+        readiness = new ClusterReadiness(layout.listAdminAddresses(), sslContext, nodes);
     }
 
     /** Creates {@code root} if needed. The settings are stored by {@link #startCluster}. */
@@ -102,7 +95,7 @@ public final class LocalCluster {
             startedNodes.forEach(node -> node.process().destroyForcibly());
             throw error;
         }
-        Optional<String> wait = findWaitForLostData();
+        Optional<String> wait = readiness.findWaitForLostData();
         if (wait.isPresent()) {
             throw CommandException.createFailure("the nodes are running, but " + wait.get());
         }
@@ -128,13 +121,7 @@ public final class LocalCluster {
             throw CommandException.createFailure(
                     nodeId + " does not listen on " + node.address() + "; see " + directory.getLogFile(nodeId));
         }
-        waitWhileRunning(
-                startedNodes,
-                () -> {
-                    ClusterStatus status = probeCoordinators().status();
-                    return status == null || listAliveIds(status).contains(nodeId);
-                },
-                REGISTRATION_TIMEOUT);
+        waitWhileRunning(startedNodes, () -> !readiness.isAwaitingRegistration(nodeId), REGISTRATION_TIMEOUT);
         return startedNodes.get(0).process().pid();
     }
 
@@ -177,7 +164,7 @@ public final class LocalCluster {
     /** Works without an active coordinator, and then reports only the processes. */
     public ClusterReport createReport() {
         CoordinatorProbe probe = processes.hasCoordinator()
-                ? probeCoordinators()
+                ? readiness.probeCoordinators()
                 : new CoordinatorProbe(null, "no coordinator is running");
         Map<String, ProcessHandle> running = processes.findProcesses();
         List<ClusterReport.LocalNode> localNodes = new ArrayList<>();
@@ -244,74 +231,12 @@ public final class LocalCluster {
         Duration timeout = START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size()));
         if (!waitWhileRunning(
                 startedNodes,
-                () -> findUnreadyReason().isEmpty() || findWaitForLostData().isPresent(),
+                () -> readiness.findUnreadyReason().isEmpty()
+                        || readiness.findWaitForLostData().isPresent(),
                 timeout)) {
             throw CommandException.createFailure("the cluster is not ready after " + timeout.toSeconds() + " s: "
-                    + findUnreadyReason().orElse("") + "; see the logs in " + directory.getRoot());
+                    + readiness.findUnreadyReason().orElse("") + "; see the logs in " + directory.getRoot());
         }
-    }
-
-    private Optional<String> findUnreadyReason() {
-        CoordinatorProbe probe = probeCoordinators();
-        ClusterStatus status = probe.status();
-        if (status == null) {
-            acceptCoordinatorsIfRequired(String.valueOf(probe.error()));
-            return Optional.of(String.valueOf(probe.error()));
-        }
-        Set<String> aliveIds = listAliveIds(status);
-        List<String> missingIds = nodes.stream()
-                .map(NodeConfig::id)
-                .filter(id -> !aliveIds.contains(id))
-                .toList();
-        if (!missingIds.isEmpty()) {
-            return Optional.of("waiting for " + String.join(", ", missingIds));
-        }
-        return status.shards().stream()
-                .filter(shard -> !shard.available())
-                .findFirst()
-                .map(shard -> "shard " + shard.id() + " is unavailable: " + shard.detail());
-    }
-
-    /** The options of {@code cluster start} are the command that changes a local cluster's coordinators. */
-    private void acceptCoordinatorsIfRequired(String waitReason) {
-        if (waitReason.contains("`cluster accept-coordinators`")) {
-            try {
-                new AdminClient(layout.listAdminAddresses(), STATUS_TIMEOUT, sslContext).acceptCoordinators();
-            } catch (AdminException error) {
-                // The next probe reports the coordinators' state, and repeats the request if they still wait.
-            }
-        }
-    }
-
-    private Optional<String> findWaitForLostData() {
-        CoordinatorProbe probe = probeCoordinators();
-        ClusterStatus status = probe.status();
-        if (status == null) {
-            return Optional.ofNullable(probe.error())
-                    .filter(error -> error.contains("--accept-data-loss"))
-                    .map(error -> "there is " + error);
-        }
-        return Optional.ofNullable(status.waitingFor())
-                .or(() -> status.shards().stream()
-                        .filter(shard -> !shard.available() && shard.waitsFor().needsConsent())
-                        .findFirst()
-                        .map(shard -> "shard " + shard.id() + " waits for lost data: " + shard.detail()));
-    }
-
-    private CoordinatorProbe probeCoordinators() {
-        try {
-            return new CoordinatorProbe(
-                    new AdminClient(layout.listAdminAddresses(), STATUS_TIMEOUT, sslContext).getClusterStatus(), null);
-        } catch (AdminException error) {
-            return new CoordinatorProbe(null, error.getMessage());
-        }
-    }
-
-    private static Set<String> listAliveIds(ClusterStatus status) {
-        return status.nodes().stream()
-                .filter(NodeStatus::alive)
-                .map(NodeStatus::id)
-                .collect(Collectors.toSet());
     }
 
     /** Like {@link Polling#waitUntil}, but fails as soon as one of {@code startedNodes} exits. */

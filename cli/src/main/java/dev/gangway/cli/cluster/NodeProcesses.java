@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,6 +95,7 @@ final class NodeProcesses {
         }
         command.addAll(List.of(Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
         command.addAll(Installation.listNodeJvmOptions(config.role()));
+        command.add("-Djava.io.tmpdir=" + prepareTemporaryDirectory(config.id()));
         command.addAll(jvmOptions);
         command.addAll(List.of(NodeMain.class.getName(), configFile.toString()));
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -105,6 +107,18 @@ final class NodeProcesses {
         builder.environment().put("CLASSPATH", Installation.getClassPath());
         long logOffset = logFile.toFile().length();
         return new StartedNode(config, builder.start(), logFile, logOffset);
+    }
+
+    /** Codecs extract their native libraries there, and a killed node cannot delete them. */
+    private Path prepareTemporaryDirectory(String nodeId) throws IOException {
+        Path temporaryDirectory = directory.getTemporaryDirectory(nodeId);
+        PrivateFiles.createDirectories(temporaryDirectory);
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory, Files::isRegularFile)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        return temporaryDirectory;
     }
 
     private static boolean isKillPending(ProcessHandle process) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 
 /**
  * The zstd and snappy codecs and Netty extract native libraries into the temporary directory, and cannot load them if it
- * is mounted {@code noexec}. This class points them to a directory that works. They delete their files themselves.
+ * is mounted {@code noexec}. This class points them to a directory that works. They delete their files when the JVM exits normally.
  */
 public final class NativeLibraries {
     private static final List<String> DIRECTORY_PROPERTIES =
