@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * <p>Layout: version (1 byte), type (1), attempt (8), sender's member index (2), round (1), hop (1), then:
  *
  * <ul>
- *   <li>{@code DATA}: the barrier's watermark (8; the smallest long for none), and sections of destination member (2), length
+ *   <li>{@code DATA}: the barrier's watermark (8; the smallest long for none), and sections of destination cell (2), length
  *       (4) and records. The barrier follows the frame's records.
  *   <li>{@code CREDIT}: the number of bytes that the receiver of the channel has consumed (4).
  * </ul>

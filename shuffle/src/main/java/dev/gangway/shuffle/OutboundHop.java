@@ -6,10 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,44 +23,37 @@ final class OutboundHop {
     /** The message budget: without barriers, a hop sends at most one partial frame in this time. */
     private static final long FLUSH_INTERVAL_PER_PEER_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
+    /** Records are normally followed by a barrier within this time, even on a host that is short of CPU. */
+    private static final long MIN_FLUSH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final ShuffleLinks links;
     private final int round;
     private final int hop;
-    private final Channel[] channels;
-    private final Channel[] channelsByDestination;
-    private final RecordBuffer[] buffersByDestination;
+    private final Runnable flushTask = this::flushRecords;
+    private Channel[] channels = new Channel[0];
     private EventLoop.@Nullable Timer flushTimer;
     private long queuedBytes;
 
-    /** {@code findPeer} maps each of {@code destinations} to the member that receives its frames. */
-    OutboundHop(ShuffleLinks links, int round, int hop, int[] destinations, IntUnaryOperator findPeer) {
+    OutboundHop(ShuffleLinks links, int round, int hop) {
         this.links = links;
         this.round = round;
         this.hop = hop;
-        channelsByDestination = new Channel[links.getMemberCount()];
-        buffersByDestination = new RecordBuffer[links.getMemberCount()];
-        Map<Integer, Channel> channelsByPeer = new TreeMap<>();
-        for (int destination : destinations) {
-            Channel channel = channelsByPeer.computeIfAbsent(
-                    findPeer.applyAsInt(destination), peer -> new Channel(peer, links.getCreditBytes()));
-            channel.destinations.add(destination);
-            channelsByDestination[destination] = channel;
-            buffersByDestination[destination] = new RecordBuffer();
+    }
+
+    /** Returns the section of the frames to {@code peer} that holds the records for {@code cell}. */
+    Section getOrCreateSection(int peer, int cell) {
+        Channel channel = Arrays.stream(channels)
+                .filter(candidate -> candidate.peer == peer)
+                .findFirst()
+                .orElseGet(() -> addChannel(peer));
+        for (Section section : channel.sections) {
+            if (section.cell == cell) {
+                return section;
+            }
         }
-        channels = channelsByPeer.values().toArray(Channel[]::new);
-    }
-
-    void addRecord(int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
-        RecordBuffer buffer = buffersByDestination[destination];
-        int previousSize = buffer.getSize();
-        buffer.addRecord(stageId, keyGroup, record, offset, length);
-        countBufferedBytes(channelsByDestination[destination], buffer.getSize() - previousSize);
-    }
-
-    void addSection(int destination, ByteBuf frame, int length) {
-
-        buffersByDestination[destination].addSection(frame, length);
-        countBufferedBytes(channelsByDestination[destination], length);
+        Section section = new Section(channel, cell);
+        channel.sections.add(section);
+        return section;
     }
 
     /** Sends the barrier on every channel, behind all earlier records. */
@@ -107,12 +97,20 @@ final class OutboundHop {
         }
     }
 
+    private Channel addChannel(int peer) {
+        channels = Arrays.copyOf(channels, channels.length + 1);
+        channels[channels.length - 1] = new Channel(peer, links.getCreditBytes());
+        return channels[channels.length - 1];
+    }
+
     private void countBufferedBytes(Channel channel, int byteCount) {
         channel.bufferedBytes += byteCount;
         if (channel.bufferedBytes >= FRAME_BYTES) {
             sealFrame(channel, FrameHeader.NO_BARRIER);
         } else if (flushTimer == null) {
-            flushTimer = links.getLoop().scheduleTask(FLUSH_INTERVAL_PER_PEER_NS * channels.length, this::flushRecords);
+            flushTimer = links.getLoop()
+                    .scheduleTask(
+                            Math.max(MIN_FLUSH_INTERVAL_NS, FLUSH_INTERVAL_PER_PEER_NS * channels.length), flushTask);
         }
     }
 
@@ -134,12 +132,12 @@ final class OutboundHop {
 
     private void sealFrame(Channel channel, long watermark) {
         int capacity = FrameHeader.SECTIONS_OFFSET
-                + channel.destinations.size() * FrameHeader.SECTION_HEADER_BYTES
+                + channel.sections.size() * FrameHeader.SECTION_HEADER_BYTES
                 + channel.bufferedBytes;
         ByteBuf frame = links.startFrame(FrameHeader.DATA, round, hop, capacity).writeLong(watermark);
 
-        for (int destination : channel.destinations) {
-            buffersByDestination[destination].drainToFrame(frame, destination);
+        for (Section section : channel.sections) {
+            section.records.drainToFrame(frame, section.cell);
         }
         channel.bufferedBytes = 0;
         channel.queuedFrames.add(frame);
@@ -157,9 +155,35 @@ final class OutboundHop {
         }
     }
 
+    /** The records of one channel whose destinations are in one cell. A relay forwards them without decoding. */
+    final class Section {
+        private final Channel channel;
+        private final int cell;
+        private final RecordBuffer records = new RecordBuffer();
+
+        private Section(Channel channel, int cell) {
+            this.channel = channel;
+            this.cell = cell;
+        }
+
+        int getHop() {
+            return hop;
+        }
+
+        void addRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
+            countBufferedBytes(channel, records.addRecord(indexInCell, stageId, keyGroup, record, offset, length));
+        }
+
+        /** Moves {@code length} bytes of encoded records out of {@code frame}. */
+        void addEncodedRecords(ByteBuf frame, int length) {
+            records.addSection(frame, length);
+            countBufferedBytes(channel, length);
+        }
+    }
+
     private static final class Channel {
         final int peer;
-        final List<Integer> destinations = new ArrayList<>();
+        final List<Section> sections = new ArrayList<>();
         final ArrayDeque<ByteBuf> queuedFrames = new ArrayDeque<>();
         long creditBytes;
         int bufferedBytes;

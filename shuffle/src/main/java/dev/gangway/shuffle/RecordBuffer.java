@@ -8,32 +8,42 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The records that wait for one destination, in their wire form.
+ * The records of one section, in their wire form. All their destinations are in one cell.
  *
- * <p>Record layout: one little-endian int of stage id (8 bits), key group (12) and length (12), then the bytes. The
- * length {@link #LONG_RECORD} means that a second int holds the length.
+ * <p>Record layout: the destination's index in its cell (1 byte), one little-endian int of stage id (8 bits), key group
+ * (12) and length (12), then the bytes. The length {@link #LONG_RECORD} means that a second int holds the length.
  */
 final class RecordBuffer {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LONG_RECORD = 0xFFF;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
     private byte[] bytes = new byte[256];
     private int size;
+
+    /** Receives decoded records, which are valid only during the call. */
+    interface RecordSink {
+        void addRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length);
+    }
 
     int getSize() {
         return size;
     }
 
-    void addRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
-        reserveBytes(2 * Integer.BYTES + length);
-        INT.set(bytes, size, stageId << 24 | keyGroup << 12 | Math.min(length, LONG_RECORD));
-        size += Integer.BYTES;
+    /** Returns the number of bytes that the buffer has grown by. */
+    int addRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
+        reserveBytes(HEADER_BYTES + Integer.BYTES + length);
+        int start = size;
+        int position = start + HEADER_BYTES;
+        bytes[start] = (byte) indexInCell;
+        INT.set(bytes, start + 1, stageId << 24 | keyGroup << 12 | Math.min(length, LONG_RECORD));
         if (length >= LONG_RECORD) {
-            INT.set(bytes, size, length);
-            size += Integer.BYTES;
+            INT.set(bytes, position, length);
+            position += Integer.BYTES;
         }
-        System.arraycopy(record, offset, bytes, size, length);
-        size += length;
+        System.arraycopy(record, offset, bytes, position, length);
+        size = position + length;
+        return size - start;
     }
 
     /** Moves {@code length} bytes of encoded records out of {@code frame}. */
@@ -44,22 +54,23 @@ final class RecordBuffer {
     }
 
     /** Appends the records to {@code frame} as one section, and empties this buffer. */
-    void drainToFrame(ByteBuf frame, int destination) {
+    void drainToFrame(ByteBuf frame, int cell) {
         if (size > 0) {
-            frame.writeShort(destination).writeInt(size).writeBytes(bytes, 0, size);
+            frame.writeShort(cell).writeInt(size).writeBytes(bytes, 0, size);
             size = 0;
         }
     }
 
-    /** Passes each record to {@code receiver}, and empties this buffer. */
-    void drainToReceiver(Shuffle.Receiver receiver) {
+    /** Passes each record to {@code sink}, and empties this buffer. */
+    void drainToSink(RecordSink sink) {
         int end = size;
         size = 0;
         int position = 0;
         while (position < end) {
-            requireBytes(position, Integer.BYTES, end);
-            int header = (int) INT.get(bytes, position);
-            position += Integer.BYTES;
+            requireBytes(position, HEADER_BYTES, end);
+            int indexInCell = bytes[position] & 0xFF;
+            int header = (int) INT.get(bytes, position + 1);
+            position += HEADER_BYTES;
             int length = header & LONG_RECORD;
             if (length == LONG_RECORD) {
                 requireBytes(position, Integer.BYTES, end);
@@ -67,7 +78,7 @@ final class RecordBuffer {
                 position += Integer.BYTES;
             }
             requireBytes(position, length, end);
-            receiver.onRecord(header >>> 24, header >>> 12 & 0xFFF, bytes, position, length);
+            sink.addRecord(indexInCell, header >>> 24, header >>> 12 & 0xFFF, bytes, position, length);
             position += length;
         }
     }

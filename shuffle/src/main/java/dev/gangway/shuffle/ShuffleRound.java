@@ -4,6 +4,7 @@ import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's part in one all-to-all exchange. A record takes up to three hops: to its cell's relay, to the relay of
@@ -18,42 +19,51 @@ final class ShuffleRound {
     private static final int EXCHANGE_HOP = 1;
     private static final int SCATTER_HOP = 2;
     static final int HOP_COUNT = 3;
-    private static final int NO_HOP = -1;
 
     private final int round;
     private final int self;
     private final Shuffle.Receiver receiver;
     private final InboundHop[] inbound = new InboundHop[HOP_COUNT];
     private final OutboundHop[] outbound = new OutboundHop[HOP_COUNT];
-    private final int[] hopsByDestination;
+    private final Cells cells;
+    private final int ownCell;
+    private final int[] indexesInCell;
+
+    /** The element of this member is null. */
+    private final OutboundHop.@Nullable Section[] sectionsByDestination;
+
+    private final RecordBuffer.RecordSink localSink = this::deliverRecord;
+    private final RecordBuffer.RecordSink scatterSink = this::scatterRecord;
     private final RecordBuffer deliveryBuffer = new RecordBuffer();
 
     ShuffleRound(ShuffleLinks links, ShuffleConfig config, int round, Shuffle.Receiver receiver) {
         this.round = round;
         this.receiver = receiver;
         self = config.memberIndex();
-        Cells cells = config.cells();
+        cells = config.cells();
+        ownCell = cells.findCell(self);
         int relay = cells.findRelay(round, self);
-        hopsByDestination = new int[links.getMemberCount()];
-        Arrays.setAll(hopsByDestination, destination -> {
-            if (relay != self) {
-                return GATHER_HOP;
-            }
-            return cells.findRelay(round, destination) == self ? SCATTER_HOP : EXCHANGE_HOP;
-        });
-        hopsByDestination[self] = NO_HOP;
 
         int[][] sendersByHop = relay == self
                 ? new int[][] {cells.listCellMembers(self), cells.listRelays(round), {self}}
                 : new int[][] {{self}, {}, {relay}};
         for (int hop = 0; hop < HOP_COUNT; hop++) {
             inbound[hop] = new InboundHop(links, round, hop, sendersByHop[hop], config.baseWatermark());
+            outbound[hop] = new OutboundHop(links, round, hop);
         }
-        outbound[GATHER_HOP] = new OutboundHop(links, round, GATHER_HOP, listDestinations(GATHER_HOP), member -> relay);
-        outbound[EXCHANGE_HOP] = new OutboundHop(
-                links, round, EXCHANGE_HOP, listDestinations(EXCHANGE_HOP), member -> cells.findRelay(round, member));
-        outbound[SCATTER_HOP] =
-                new OutboundHop(links, round, SCATTER_HOP, listDestinations(SCATTER_HOP), member -> member);
+        indexesInCell = new int[links.getMemberCount()];
+        sectionsByDestination = new OutboundHop.Section[links.getMemberCount()];
+        for (int destination = 0; destination < indexesInCell.length; destination++) {
+            int cell = cells.findCell(destination);
+            indexesInCell[destination] = destination - cells.getFirstMember(cell);
+            if (destination != self) {
+                int hop = relay != self ? GATHER_HOP : cell != ownCell ? EXCHANGE_HOP : SCATTER_HOP;
+                int peer = hop == SCATTER_HOP
+                        ? destination
+                        : cells.findRelay(round, hop == GATHER_HOP ? self : destination);
+                sectionsByDestination[destination] = outbound[hop].getOrCreateSection(peer, cell);
+            }
+        }
     }
 
     /** The members to which this one sends, which are also those from which it receives. */
@@ -62,10 +72,11 @@ final class ShuffleRound {
     }
 
     void sendRecord(int destination, int stageId, int keyGroup, byte[] record, int offset, int length) {
-        if (destination == self) {
+        OutboundHop.Section section = sectionsByDestination[destination];
+        if (section == null) {
             receiver.onRecord(stageId, keyGroup, record, offset, length);
         } else {
-            outbound[hopsByDestination[destination]].addRecord(destination, stageId, keyGroup, record, offset, length);
+            section.addRecord(indexesInCell[destination], stageId, keyGroup, record, offset, length);
         }
     }
 
@@ -135,18 +146,34 @@ final class ShuffleRound {
 
     private void receiveSection(int hop, ByteBuf frame) {
         FrameHeader.requireBytes(frame, FrameHeader.SECTION_HEADER_BYTES);
-        int destination = frame.readUnsignedShort();
+        int cell = frame.readUnsignedShort();
         int length = frame.readInt();
         FrameHeader.requireBytes(frame, length);
-        if (destination == self) {
+        if (cell == ownCell) {
             deliveryBuffer.addSection(frame, length);
-            deliveryBuffer.drainToReceiver(receiver);
-        } else if (destination < hopsByDestination.length && hopsByDestination[destination] > hop) {
-            outbound[hopsByDestination[destination]].addSection(destination, frame, length);
-        } else {
-            throw new MalformedFrameException(
-                    "this member does not relay hop=" + hop + " to destination=" + destination);
+            deliveryBuffer.drainToSink(hop == SCATTER_HOP || cells.getCellSize(cell) == 1 ? localSink : scatterSink);
+            return;
         }
+        OutboundHop.Section section =
+                cell < cells.countCells() ? sectionsByDestination[cells.getFirstMember(cell)] : null;
+        if (section == null || section.getHop() <= hop) {
+            throw new MalformedFrameException("this member does not relay hop=" + hop + " to cell=" + cell);
+        }
+        section.addEncodedRecords(frame, length);
+    }
+
+    private void deliverRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
+        if (indexInCell != indexesInCell[self]) {
+            throw new MalformedFrameException("a record for indexInCell=" + indexInCell + " reached member=" + self);
+        }
+        receiver.onRecord(stageId, keyGroup, record, offset, length);
+    }
+
+    private void scatterRecord(int indexInCell, int stageId, int keyGroup, byte[] record, int offset, int length) {
+        if (indexInCell >= cells.getCellSize(ownCell)) {
+            throw new MalformedFrameException("cell=" + ownCell + " has no member with indexInCell=" + indexInCell);
+        }
+        sendRecord(cells.getFirstMember(ownCell) + indexInCell, stageId, keyGroup, record, offset, length);
     }
 
     private void forwardBarrier(int hop, long watermark) {
@@ -175,11 +202,5 @@ final class ShuffleRound {
             }
         }
         return true;
-    }
-
-    private int[] listDestinations(int hop) {
-        return IntStream.range(0, hopsByDestination.length)
-                .filter(destination -> hopsByDestination[destination] == hop)
-                .toArray();
     }
 }

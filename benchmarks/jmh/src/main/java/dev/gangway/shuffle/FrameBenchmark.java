@@ -8,7 +8,7 @@ import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;
 
 /** Encodes records into a shuffle frame and delivers them, without a network. An event here is one record. */
-public class FrameBenchmark extends CpuBenchmark implements Shuffle.Receiver {
+public class FrameBenchmark extends CpuBenchmark implements RecordBuffer.RecordSink {
     private static final int FRAME_BYTES = 64 << 10;
 
     /** The sizes of a count and of an event of the standard load. */
@@ -27,29 +27,20 @@ public class FrameBenchmark extends CpuBenchmark implements Shuffle.Receiver {
         CpuTimer.countEvents(recordCount);
         CpuTimer.measureSection("encode", () -> {
             for (int index = 0; index < recordCount; index++) {
-                sender.addRecord(1, index & 0xFF, record, 0, recordBytes);
+                sender.addRecord(0, 1, index & 0xFF, record, 0, recordBytes);
             }
             sender.drainToFrame(frame.clear(), 0);
         });
         CpuTimer.measureSection("decode", () -> {
             frame.skipBytes(FrameHeader.SECTION_HEADER_BYTES);
             receiver.addSection(frame, frame.readableBytes());
-            receiver.drainToReceiver(this);
+            receiver.drainToSink(this);
         });
         return checksum;
     }
 
     @Override
-    public void onRecord(int stageId, int keyGroup, byte[] bytes, int offset, int length) {
+    public void addRecord(int indexInCell, int stageId, int keyGroup, byte[] bytes, int offset, int length) {
         checksum += keyGroup + bytes[offset] + length;
     }
-
-    @Override
-    public void onBarrier(int round, long watermark) {}
-
-    @Override
-    public void onCredit() {}
-
-    @Override
-    public void onPeerFailure(int memberIndex) {}
 }
