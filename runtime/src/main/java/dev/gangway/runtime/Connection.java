@@ -1,6 +1,7 @@
 package dev.gangway.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /** One connection of a {@link Network}. */
 public interface Connection {
@@ -9,6 +10,16 @@ public interface Connection {
      * write. On a closed connection the frame is released and dropped.
      */
     void sendFrame(ByteBuf frame);
+
+    /** Sends one frame that consists of {@code header} and {@code payload}, and takes ownership of both. */
+    default void sendFrame(ByteBuf header, ByteBuf payload) {
+        if (payload.isReadable()) {
+            sendFrame(Unpooled.wrappedBuffer(header, payload));
+        } else {
+            payload.release();
+            sendFrame(header);
+        }
+    }
 
     /** Bytes passed to {@link #sendFrame} that the operating system has not yet accepted. */
     long getPendingBytes();

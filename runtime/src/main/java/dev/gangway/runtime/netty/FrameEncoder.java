@@ -36,6 +36,16 @@ final class FrameEncoder {
         sharedBuffer = null;
     }
 
+    /** Adds one frame of both buffers, and takes ownership of them. */
+    void addFrame(ByteBuf header, ByteBuf payload) {
+        if (payload.isReadable()) {
+            addFrame(allocator.compositeBuffer(2).addComponents(true, header, payload));
+        } else {
+            payload.release();
+            addFrame(header);
+        }
+    }
+
     boolean isEmpty() {
         return buffers.isEmpty();
     }

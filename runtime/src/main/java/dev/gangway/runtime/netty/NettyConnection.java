@@ -5,6 +5,7 @@ import dev.gangway.runtime.MalformedFrameException;
 import dev.gangway.runtime.PeerIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ final class NettyConnection implements Connection {
     private @Nullable Function<Connection, Listener> acceptor;
     private @Nullable Listener listener;
     private @Nullable SocketHandler socket;
+
+    /** Holds the frames of the current task while they fit; then they and all later ones are in {@link #encoder}. */
+    private @Nullable DirectWriter directWriter;
+
     private PeerIdentity peerIdentity = PeerIdentity.WITHOUT_TLS;
     private long sentBytes;
     private boolean readEnabled = true;
@@ -49,15 +54,28 @@ final class NettyConnection implements Connection {
 
     @Override
     public void sendFrame(ByteBuf frame) {
+        sendFrame(frame, Unpooled.EMPTY_BUFFER);
+    }
+
+    @Override
+    public void sendFrame(ByteBuf header, ByteBuf payload) {
         if (closed) {
-            frame.release();
+            header.release();
+            payload.release();
             return;
         }
-        if (socket != null && encoder.isEmpty()) {
+        if (socket != null && encoder.isEmpty() && (directWriter == null || directWriter.isEmpty())) {
             loop.executeTask(flushTask);
         }
-        sentBytes += Integer.BYTES + frame.readableBytes();
-        encoder.addFrame(frame);
+        int frameBytes = header.readableBytes() + payload.readableBytes();
+        sentBytes += Integer.BYTES + frameBytes;
+        if (directWriter != null) {
+            if (encoder.isEmpty() && directWriter.tryAddFrame(header, payload, frameBytes)) {
+                return;
+            }
+            directWriter.drainFrames(encoder);
+        }
+        encoder.addFrame(header, payload);
     }
 
     @Override
@@ -99,6 +117,7 @@ final class NettyConnection implements Connection {
             return;
         }
         socket = openedSocket;
+        directWriter = openedSocket.createDirectWriter();
         peerIdentity = identity;
         if (!readEnabled) {
             openedSocket.setReadEnabled(false);
@@ -145,6 +164,9 @@ final class NettyConnection implements Connection {
     }
 
     private void flushFrames() {
+        if (socket != null && directWriter != null && !directWriter.isEmpty() && !socket.tryWriteFrames(directWriter)) {
+            directWriter.drainFrames(encoder);
+        }
         if (socket != null && !encoder.isEmpty()) {
             socket.writeBuffers(encoder.drainBuffers());
         }

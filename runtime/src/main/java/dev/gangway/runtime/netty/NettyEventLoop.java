@@ -42,8 +42,7 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     public Timer scheduleTask(long delayNs, Runnable task) {
-        Future<?> future = thread.schedule(() -> runGuarded(task), delayNs, TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
+        return new FutureTimer(thread.schedule(new GuardedTask(task), delayNs, TimeUnit.NANOSECONDS));
     }
 
     @Override
@@ -58,7 +57,7 @@ final class NettyEventLoop implements EventLoop {
     /** Enqueues {@code task} on {@code executor}, with this loop's handling of errors and of shutdown. */
     void executeOn(io.netty.channel.EventLoop executor, Runnable task) {
         try {
-            executor.execute(() -> runGuarded(task));
+            executor.execute(new GuardedTask(task));
         } catch (RejectedExecutionException e) {
             if (!stopped) {
                 throw e;
@@ -88,6 +87,27 @@ final class NettyEventLoop implements EventLoop {
             task.run();
         } catch (Throwable error) {
             reportFatalError(error);
+        }
+    }
+
+    /** Not a lambda, since code compiled by C1 allocates a capturing one through a native call. */
+    private final class GuardedTask implements Runnable {
+        private final Runnable task;
+
+        GuardedTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            runGuarded(task);
+        }
+    }
+
+    private record FutureTimer(Future<?> future) implements Timer {
+        @Override
+        public void cancel() {
+            future.cancel(false);
         }
     }
 }

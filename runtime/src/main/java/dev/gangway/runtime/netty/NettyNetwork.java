@@ -38,6 +38,7 @@ final class NettyNetwork implements Network {
     private final ByteBufAllocator allocator;
     private final HostResolver resolver;
     private final @Nullable TlsContexts tls;
+    private final SharedReceiveBuffer receiveBuffer = new SharedReceiveBuffer();
     private int nextThreadIndex;
 
     NettyNetwork(
@@ -53,6 +54,7 @@ final class NettyNetwork implements Network {
         this.allocator = allocator;
         this.resolver = resolver;
         this.tls = tls;
+        loop.getThread().terminationFuture().addListener(future -> receiveBuffer.releaseBuffer());
     }
 
     @Override
@@ -156,7 +158,10 @@ final class NettyNetwork implements Network {
         }));
         transport.configureSocket(channel.config());
         channel.config().setAllocator(allocator);
-        channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator(sslHandler == null ? decoder : null));
+        boolean sharesBuffer = sslHandler == null && channel.eventLoop().equals(loop.getThread());
+        channel.config()
+                .setRecvByteBufAllocator(new ReceiveBufferAllocator(
+                        sslHandler == null ? decoder : null, sharesBuffer ? receiveBuffer.createReader() : null));
         if (sslHandler != null) {
             channel.pipeline().addLast(sslHandler);
         }

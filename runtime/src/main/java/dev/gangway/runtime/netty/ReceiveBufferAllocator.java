@@ -6,7 +6,7 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the buffer of each socket read: the unfinished frame if it is large, otherwise a new buffer whose size
+ * Chooses the buffer of each socket read: the unfinished frame if it is large, otherwise the loop's shared buffer, or else a new one whose size
  * follows the recent reads, so that a retained small frame does not keep a large buffer alive.
  */
 final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
@@ -15,11 +15,13 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
     private static final int MAX_BUFFER_BYTES = 64 << 10;
 
     private final @Nullable FrameDecoder decoder;
+    private final SharedReceiveBuffer.@Nullable Reader sharedReader;
 
     /** {@code decoder} is null if the socket's bytes are not the frames' bytes, as with TLS. */
-    ReceiveBufferAllocator(@Nullable FrameDecoder decoder) {
+    ReceiveBufferAllocator(@Nullable FrameDecoder decoder, SharedReceiveBuffer.@Nullable Reader sharedReader) {
         super(MAX_READS_PER_POLL);
         this.decoder = decoder;
+        this.sharedReader = sharedReader;
     }
 
     @Override
@@ -30,6 +32,9 @@ final class ReceiveBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocato
             @Override
             public ByteBuf allocate(ByteBufAllocator allocator) {
                 ByteBuf target = decoder == null ? null : decoder.retainReadTarget();
+                if (target == null && sharedReader != null) {
+                    target = sharedReader.retainBuffer(allocator);
+                }
                 return target == null ? allocator.ioBuffer(bufferBytes) : target;
             }
 

@@ -9,6 +9,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +52,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     private long batchBytes;
     private boolean readEnabled = true;
     private boolean failed;
+    private int queuedWriteCount;
 
     SocketHandler(NettyEventLoop loop, Channel channel, FrameDecoder decoder, NettyConnection connection) {
         this.loop = loop;
@@ -66,6 +70,37 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
         } else {
             loop.executeOn(channel.eventLoop(), () -> writeAndFlush(buffers));
         }
+    }
+
+    /** Null unless the loop itself writes to a native socket without TLS. */
+    @Nullable
+    DirectWriter createDirectWriter() {
+        return onLoopThread
+                        && channel.pipeline().get(SslHandler.class) == null
+                        && channel instanceof UnixChannel unixChannel
+                        && unixChannel.fd() instanceof Socket nativeSocket
+                ? new DirectWriter(nativeSocket)
+                : null;
+    }
+
+    /** Returns false, and leaves the frames in {@code writer}, if the channel is closed or still holds earlier ones. */
+    boolean tryWriteFrames(DirectWriter writer) {
+        if (queuedWriteCount > 0 || !channel.isOpen()) {
+            return false;
+        }
+        int byteCount = writer.getByteCount();
+        try {
+            ByteBuf remainder = writer.writeFrames();
+            int remainingCount = remainder == null ? 0 : remainder.readableBytes();
+            writtenBytes.addAndGet(byteCount - remainingCount);
+            if (remainder != null) {
+                writeAndFlush(
+                        List.of(channel.alloc().directBuffer(remainingCount).writeBytes(remainder)));
+            }
+        } catch (IOException error) {
+            closeAfterError(error);
+        }
+        return true;
     }
 
     long getWrittenBytes() {
@@ -177,7 +212,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     private void writeAndFlush(List<ByteBuf> buffers) {
         for (ByteBuf buffer : buffers) {
             int byteCount = buffer.readableBytes();
+            queuedWriteCount++;
             channel.write(buffer).addListener(future -> {
+                queuedWriteCount--;
                 writtenBytes.addAndGet(byteCount);
                 if (!future.isSuccess() && channel.isActive()) {
                     closeAfterError(future.cause());

@@ -68,6 +68,50 @@ class NettyRuntimeTest {
         await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
     }
 
+    @Test
+    void keepsTheOrderOfFramesThatAFullSocketAcceptsInPart() throws Exception {
+        Environment environment = runtime.createEnvironment("test", 0);
+        BlockingQueue<ByteBuf> retainedFrames = new LinkedBlockingQueue<>();
+        CompletableFuture<Connection> accepted = new CompletableFuture<>();
+        Address address = startListener(environment, connection -> {
+            connection.setReadEnabled(false);
+            accepted.complete(connection);
+            return new RecordingListener() {
+                @Override
+                public void onFrame(ByteBuf frame) {
+                    retainedFrames.add(frame.retain());
+                }
+            };
+        });
+        Connection sender =
+                callOnLoop(environment, () -> environment.network().connect(address, new RecordingListener()));
+        Connection receiver = accepted.get();
+        Random random = new Random(1);
+        List<byte[]> expected = new ArrayList<>();
+        // Each frame has a task of its own. The receiver starts to read once 1 MiB waits behind the socket's buffer.
+        for (int laterCount = 0; laterCount < 300; ) {
+            byte[] frame = new byte[8 + random.nextInt(DirectWriter.CAPACITY_BYTES + 1000)];
+            random.nextBytes(frame);
+            expected.add(frame);
+            long pendingBytes = callOnLoop(environment, () -> {
+                sender.sendFrame(
+                        Unpooled.wrappedBuffer(frame, 0, 8), Unpooled.wrappedBuffer(frame, 8, frame.length - 8));
+                return sender.getPendingBytes();
+            });
+            if ((laterCount > 0 || pendingBytes > 1 << 20) && laterCount++ == 0) {
+                environment.loop().executeTask(() -> receiver.setReadEnabled(true));
+            }
+        }
+
+        await().until(() -> retainedFrames.size() == expected.size());
+        for (byte[] frame : expected) {
+            ByteBuf received = retainedFrames.remove();
+            assertThat(ByteBufUtil.getBytes(received)).isEqualTo(frame);
+            received.release();
+        }
+        await().until(() -> callOnLoop(environment, sender::getPendingBytes) == 0);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void deliversFramesThatWereSentBeforeClose(int ioThreadCount) throws Exception {

@@ -242,12 +242,7 @@ public final class LogClient {
             request.requestId = nextRequestId++;
             requestsById.put(request.requestId, request);
             ByteBuf header = LogRequest.CODEC.encodeMessage(getAllocator(), request.factory.apply(request.requestId));
-            connection.sendFrame(
-                    request.payload.isReadable()
-                            ? getAllocator()
-                                    .compositeBuffer(2)
-                                    .addComponents(true, header, request.payload.retainedDuplicate())
-                            : header);
+            connection.sendFrame(header, request.payload.retainedDuplicate());
         }
 
         @Override

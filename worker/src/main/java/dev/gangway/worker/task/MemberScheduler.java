@@ -25,6 +25,7 @@ public final class MemberScheduler {
 
     private final EventLoop loop;
     private final List<Registration> registrations = new ArrayList<>();
+    private final Runnable quantumTask = this::runNextQuantum;
     private long virtualClockNs;
     private boolean quantumScheduled;
 
@@ -54,7 +55,7 @@ public final class MemberScheduler {
     private void scheduleQuantum() {
         if (!quantumScheduled) {
             quantumScheduled = true;
-            loop.scheduleTask(0, this::runNextQuantum);
+            loop.scheduleTask(0, quantumTask);
         }
     }
 
