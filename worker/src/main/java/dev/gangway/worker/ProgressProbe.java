@@ -9,8 +9,11 @@ import java.util.concurrent.TimeUnit;
 final class ProgressProbe {
     private final EventLoop controlLoop;
     private final DataLoop dataLoop;
-    private List<NodeMessage.MemberProgress> progress = List.of();
-    private boolean requested;
+
+    /** The data loop writes both fields, which saves a wake-up of the control loop for each answer. */
+    private volatile List<NodeMessage.MemberProgress> progress = List.of();
+
+    private volatile boolean requested;
     private long requestTimeNs;
 
     ProgressProbe(EventLoop controlLoop, DataLoop dataLoop) {
@@ -35,15 +38,13 @@ final class ProgressProbe {
                             null))
                     .toList();
         }
+        List<NodeMessage.MemberProgress> answer = progress;
         requested = true;
         requestTimeNs = controlLoop.getNanoTime();
         dataLoop.executeTask(self -> {
-            List<NodeMessage.MemberProgress> answer = self.checkMembers(withMetrics);
-            controlLoop.executeTask(() -> {
-                progress = answer;
-                requested = false;
-            });
+            progress = self.checkMembers(withMetrics);
+            requested = false;
         });
-        return progress;
+        return answer;
     }
 }

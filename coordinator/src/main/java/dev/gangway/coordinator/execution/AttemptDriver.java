@@ -104,6 +104,10 @@ public final class AttemptDriver {
         return fenced;
     }
 
+    int computeEpochIntervalMs() {
+        return deployment.computeEpochIntervalMs();
+    }
+
     /** The deployment with the job's last commit as its base. */
     public Deployment buildCurrentDeployment() {
         Metadata metadata = store.getCommitted();

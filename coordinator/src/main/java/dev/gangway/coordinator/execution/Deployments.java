@@ -11,10 +11,8 @@ import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /** Builds what workers are told about an attempt. */
 final class Deployments {
@@ -94,11 +92,9 @@ final class Deployments {
     }
 
     private static int chooseIntervalMs(List<Deployment.Member> members) {
-        long maxHostMemberCount = Collections.max(members.stream()
-                .collect(Collectors.groupingBy(member -> member.address().host(), Collectors.counting()))
-                .values());
+        int maxHostMemberCount = Deployment.countMaxHostMembers(members);
         return Watermarks.STEP_MS
-                * (1 + (int) Math.max(members.size() / MEMBERS_PER_STEP, maxHostMemberCount / HOST_MEMBERS_PER_STEP));
+                * (1 + Math.max(members.size() / MEMBERS_PER_STEP, maxHostMemberCount / HOST_MEMBERS_PER_STEP));
     }
 
     private static int[] toArray(List<Integer> values) {

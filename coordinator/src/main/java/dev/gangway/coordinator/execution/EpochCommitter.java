@@ -23,7 +23,6 @@ import java.util.Set;
  * A new leader needs nothing from its predecessor: its first request names the committed watermark.
  */
 final class EpochCommitter {
-    private static final long INTERVAL_MS = 50;
     /** While a command or a restart waits for the next commit. */
     private static final long URGENT_INTERVAL_MS = 10;
     /** While no member has rows pending. */
@@ -116,7 +115,7 @@ final class EpochCommitter {
         // Idle jobs commit at the same instants, so they share wake-ups and syncs.
         long nextRequestMs = idle && staysIdle
                 ? Watermarks.roundDown(nowMs, IDLE_INTERVAL_MS) + IDLE_INTERVAL_MS
-                : requestMs + (urgent ? URGENT_INTERVAL_MS : INTERVAL_MS);
+                : requestMs + (urgent ? URGENT_INTERVAL_MS : driver.computeEpochIntervalMs());
         long nextEpoch = collector.getEpoch() + 1;
         clock.scheduleMs(
                 inputArrived ? 0 : Math.max(0, nextRequestMs - nowMs), () -> requestEpoch(nextEpoch, staysIdle));

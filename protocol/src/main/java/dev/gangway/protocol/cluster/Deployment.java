@@ -3,7 +3,10 @@ package dev.gangway.protocol.cluster;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One attempt of a task group. The tasks that share a worker's data loop form one member, and the shuffle connects
@@ -36,6 +39,23 @@ public record Deployment(
         CommittedEpoch base) {
     public static final int NO_TOPIC = -1;
     public static final int NO_MEMBER = -1;
+
+    private static final int MIN_EPOCH_INTERVAL_MS = 50;
+    private static final int MAX_EPOCH_INTERVAL_FACTOR = 4;
+    private static final int HOST_MEMBERS_PER_FACTOR = 40;
+
+    /** The time between commits. Each wakes every member twice, so members that share a host's cores have fewer. */
+    public int computeEpochIntervalMs() {
+        return MIN_EPOCH_INTERVAL_MS
+                * Math.min(MAX_EPOCH_INTERVAL_FACTOR, 1 + countMaxHostMembers(members) / HOST_MEMBERS_PER_FACTOR);
+    }
+
+    /** The largest number of {@code members} on one host. */
+    public static int countMaxHostMembers(List<Member> members) {
+        Map<String, Integer> countsByHost = new HashMap<>();
+        members.forEach(member -> countsByHost.merge(member.address().host(), 1, Integer::sum));
+        return Collections.max(countsByHost.values());
+    }
 
     /** Also finds the stage of {@link JobSpec#EXCEPTIONS_STAGE_ID}, which has no changelog and no standbys. */
     public Stage findStage(int stageId) {

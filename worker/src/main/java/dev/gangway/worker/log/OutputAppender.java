@@ -23,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the sealed ranges of one member's {@link PartitionWriter}s. Those of one shard share a request. No row waits for
- * a changelog, so its ranges are collected for a while, which saves requests and syncs. What exceeds a shard's
- * {@link AppendWindow} waits here.
+ * a changelog, so its ranges are sent about once per epoch, together with rows, which saves requests, syncs and
+ * wake-ups. What exceeds a shard's {@link AppendWindow} waits here.
  */
 public final class OutputAppender {
     private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-    private static final long CHANGELOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
-
     private final EventLoop loop;
     private final LogClient log;
     private final long fence;
+    private final long barrierIntervalNs;
+    private final long epochIntervalNs;
     private final long maxPendingBytes;
     private final int maxRangeBytes;
     private final Runnable progressListener;
@@ -42,6 +42,9 @@ public final class OutputAppender {
     /** Sealed and not durable. */
     private long pendingBytes;
 
+    private long changelogDueNs;
+
+    /** Sends the changelog if no further pass does. */
     private EventLoop.@Nullable Timer changelogTimer;
 
     /** {@code progressListener} runs after each answer of the log; {@code dataLossListener} receives a reason. */
@@ -49,6 +52,8 @@ public final class OutputAppender {
             EventLoop loop,
             LogClient log,
             long fence,
+            int barrierIntervalMs,
+            int epochIntervalMs,
             long maxPendingBytes,
             int maxRangeBytes,
             Runnable progressListener,
@@ -56,6 +61,9 @@ public final class OutputAppender {
         this.loop = loop;
         this.log = log;
         this.fence = fence;
+        barrierIntervalNs = TimeUnit.MILLISECONDS.toNanos(barrierIntervalMs);
+        epochIntervalNs = TimeUnit.MILLISECONDS.toNanos(epochIntervalMs);
+        changelogDueNs = loop.getNanoTime();
         this.maxPendingBytes = maxPendingBytes;
         this.maxRangeBytes = maxRangeBytes;
         this.progressListener = progressListener;
@@ -82,18 +90,33 @@ public final class OutputAppender {
 
     /** Sends the sealed rows now, and the sealed changelog batches soon. */
     public void flushRanges() {
+        boolean hasChangelog = false;
         for (ShardAppender shard : shardsById.values()) {
-            if (!shard.isChangelog) {
+            if (shard.isChangelog) {
+                hasChangelog |= shard.unsentBytes > 0;
+            } else {
                 shard.sendRequests();
-            } else if (shard.unsentBytes > 0 && changelogTimer == null) {
-                changelogTimer = loop.scheduleTask(CHANGELOG_DELAY_NS, this::flushChangelogs);
             }
+        }
+        long remainingNs = changelogDueNs - loop.getNanoTime();
+        if (hasChangelog && remainingNs <= 0) {
+            flushChangelogs();
+        } else if (hasChangelog && changelogTimer == null) {
+            changelogTimer = loop.scheduleTask(remainingNs + barrierIntervalNs, this::flushChangelogs);
         }
     }
 
     private void flushChangelogs() {
-        changelogTimer = null;
-        shardsById.values().stream().filter(shard -> shard.isChangelog).forEach(ShardAppender::sendRequests);
+        if (changelogTimer != null) {
+            changelogTimer.cancel();
+            changelogTimer = null;
+        }
+        changelogDueNs = loop.getNanoTime() + epochIntervalNs - barrierIntervalNs / 2;
+        for (ShardAppender shard : shardsById.values()) {
+            if (shard.isChangelog) {
+                shard.sendRequests();
+            }
+        }
     }
 
     /** Sends the ranges that fill a request, or all of them if the operators would otherwise wait for ever. */

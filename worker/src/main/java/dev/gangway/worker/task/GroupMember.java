@@ -94,6 +94,8 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 services.loop(),
                 services.log(),
                 deployment.fence(),
+                deployment.barrierIntervalMs(),
+                deployment.computeEpochIntervalMs(),
                 budget.computeAppendBytes(),
                 services.policy().getMaxRangeBytes(),
                 this::handleAppended,

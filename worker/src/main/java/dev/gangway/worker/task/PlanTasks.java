@@ -10,6 +10,7 @@ import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.EpochStep;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
@@ -129,6 +130,12 @@ final class PlanTasks {
 
     /** Restores what the replicas lack that operators read. Barriers wait for it. */
     void start() {
+        for (int round = 0; hasNextRound(round); round++) {
+            // A member without key groups in a round sends no record into the next, so one barrier replaces all.
+            if (rounds.get(round).tasks.isEmpty() && getWatermark() < Watermarks.MAX) {
+                context.getShuffle().sendBarrier(round + 1, Watermarks.MAX);
+            }
+        }
         for (KeyGroupReplica replica : directReplicas) {
             if (replica.getAppliedThrough() < context.getDeployment().base().watermark()) {
                 restoringCount++;
@@ -199,7 +206,9 @@ final class PlanTasks {
         round.operators.forEach(StageOperator::flushRecords);
         stopwatch.finishStep(round.step, watermark);
         if (hasNextRound(roundIndex)) {
-            context.getShuffle().sendBarrier(roundIndex + 1, watermark);
+            if (!round.tasks.isEmpty()) {
+                context.getShuffle().sendBarrier(roundIndex + 1, watermark);
+            }
             return Progress.PARTIAL;
         }
         return Progress.ROWS;

@@ -22,7 +22,7 @@ class BatchLimitTest {
         TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
         OutputAppender appender =
-                new OutputAppender(environment.loop(), log, 1, 1 << 20, 1 << 20, () -> {}, reason -> {});
+                new OutputAppender(environment.loop(), log, 1, 10, 50, 1 << 20, 1 << 20, () -> {}, reason -> {});
         BatchSink changelog = appender.createWriter(topic.id(), 3, ChangelogBatches::cutRange, 0, 0);
         byte[] batch = new byte[PartitionWriter.MAX_BATCH_BYTES + 1];
 

@@ -103,7 +103,7 @@ class PartitionWriterTest {
             LogClient log = new LogClient(environment);
             TopicInfo topic = new TopicInfo(1, "rows", TopicKind.OUTPUT, 1, List.of(1), 1000, TopicInfo.UNLIMITED);
             log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-            appender = new OutputAppender(environment.loop(), log, 1, 1, maxRangeBytes, () -> {}, reason -> {});
+            appender = new OutputAppender(environment.loop(), log, 1, 10, 50, 1, maxRangeBytes, () -> {}, reason -> {});
             writer = appender.createWriter(topic.id(), 0, RowCutter.EVENTS, 0, Watermarks.MIN);
         }
 
