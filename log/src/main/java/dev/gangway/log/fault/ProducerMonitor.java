@@ -156,6 +156,7 @@ public final class ProducerMonitor {
             resumedProducerIds.add(producerId);
         }
         return RecordBatches.FAULT_REPORTS_FLAG
+                | RecordBatches.MEDIAN_POSITION_FLAG
                 | (covering ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
     }

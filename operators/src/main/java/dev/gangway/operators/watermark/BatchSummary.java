@@ -7,6 +7,7 @@ import dev.gangway.protocol.log.RecordBatches;
 
 /** What the watermark needs to know about one record batch. Mutable and reused. */
 public final class BatchSummary {
+    private final EventTimeWindow latestTimes = new EventTimeWindow();
     private long producerId;
     private long appendTimeMs;
     private int baseSequence;
@@ -15,6 +16,7 @@ public final class BatchSummary {
     private long oldestRecentTimeMs;
     private long newestTimeMs;
     private long newestPastTimeMs;
+    private long typicalTimeMs;
     private long bridgeProgressMs;
 
     /**
@@ -30,6 +32,7 @@ public final class BatchSummary {
         this.baseSequence = baseSequence;
         this.attributes = attributes;
         recentRecordCount = 0;
+        latestTimes.clearTimes();
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
         newestPastTimeMs = Watermarks.MIN;
@@ -39,6 +42,7 @@ public final class BatchSummary {
     public void addEventTime(long eventTimeMs, long watermark) {
         if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
             recentRecordCount++;
+            latestTimes.addTime(eventTimeMs);
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
@@ -47,9 +51,33 @@ public final class BatchSummary {
         }
     }
 
-    /** An event time after the append time says nothing about the producer's delay, so any on-time record before it prevails. */
-    void ignoreTimesAfterAppend() {
+    /** Follows the last {@link #addEventTime}. */
+    void completeSummary() {
+        // An event time after the append time says nothing about the producer's delay, so any on-time record prevails.
         newestTimeMs = newestPastTimeMs == Watermarks.MIN ? newestTimeMs : newestPastTimeMs;
+        if (recentRecordCount == 0 && newestTimeMs != Watermarks.MIN) {
+            latestTimes.addTime(newestTimeMs);
+        }
+        boolean isMostlyOld = usesMedian()
+                && getDelayMs() > ProducerGaps.REGULAR_GAP_MS
+                && latestTimes.hasQuorum()
+                && 2 * latestTimes.countTimesFrom(appendTimeMs - ProducerGaps.REGULAR_GAP_MS) < latestTimes.getCount();
+        typicalTimeMs = isMostlyOld ? Math.min(newestTimeMs, latestTimes.findMedianMs()) : newestTimeMs;
+    }
+
+    /** False for a batch that release 0.3.0 stored, which keeps that release's rule: its newest record always counts. */
+    boolean usesMedian() {
+        return hasFlag(RecordBatches.MEDIAN_POSITION_FLAG);
+    }
+
+    /** The times of the last {@linkplain #getDelayMs recent} records, or of the newest record if none is recent. */
+    EventTimeWindow getLatestTimes() {
+        return latestTimes;
+    }
+
+    /** The median of {@link #getLatestTimes} if most of them are old, and otherwise the newest time. */
+    long getTypicalTimeMs() {
+        return typicalTimeMs;
     }
 
     public void setBridgeProgressMs(long progressMs) {

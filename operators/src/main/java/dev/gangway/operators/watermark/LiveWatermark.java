@@ -98,7 +98,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void observeBatch(BatchSummary batch) {
-        batch.ignoreTimesAfterAppend();
+        batch.completeSummary();
         bridgeProgressMs = batch.getBridgeProgressMs();
         if (bridgeProgressMs != ProgressHeader.NONE) {
             return;
@@ -113,9 +113,9 @@ public final class LiveWatermark implements PartitionWatermark {
                 sender = producer;
             }
         }
-        boolean backlog = batch.getNewestTimeMs() >= watermark
+        boolean backlog = batch.getTypicalTimeMs() >= watermark
                 && ProducerHold.isBehind(source, batch)
-                && faults.mayHaveDelayed(batch.getNewestTimeMs());
+                && faults.mayHaveDelayed(batch.getTypicalTimeMs());
         if (sender == null && mayHoldWatermark(batch, backlog) && producers.size() < MAX_PRODUCER_COUNT) {
             sender = new ProducerHold(source, batch);
             producers.add(sender);
@@ -194,7 +194,7 @@ public final class LiveWatermark implements PartitionWatermark {
         bridgeProgressMs = input.readZigzag();
         faults.readState(input);
         for (long count = input.readVarint(); count > 0; count--) {
-            producers.add(new ProducerHold(source, input, clockMs));
+            producers.add(new ProducerHold(source, input, stateVersion, clockMs));
         }
         updateAllSteady();
     }

@@ -12,7 +12,7 @@ import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
 
 /**
- * One producer in one partition. It holds the watermark at its newest record while it is steady and at most {@code
+ * One producer in one partition. It holds the watermark at its {@link ProducerPosition} while it is steady and at most {@code
  * producer_timeout} behind, or while the backlog that a fault caused is arriving. No timeout ends during a fault's hold.
  *
  * <p>A continuous producer with few records for each partition is nearly always inside an idle gap in one of them. Its
@@ -20,6 +20,7 @@ import dev.gangway.protocol.log.WatermarkHold;
  */
 final class ProducerHold {
     private static final long NONE = Watermarks.MIN;
+    private static final int LAST_VERSION_WITHOUT_POSITION = 4;
 
     /** The longest wait for the next batch of a backlog. */
     private static final long BACKLOG_TIMEOUT_MS = 1000;
@@ -30,9 +31,18 @@ final class ProducerHold {
     private final JobSpec.Source source;
     private final long producerId;
     private final ProducerCadence cadence;
+    private final ProducerPosition position = new ProducerPosition();
+
+    /** The append time of the last batch that {@link #cadence} has observed. */
     private long lastAppendMs;
-    private long newestTimeMs = NONE;
-    /** The append time of the batch with {@code newestTimeMs}. */
+
+    /** The number of later batches; see {@link #mayExplainGap}. */
+    private int deferredBatchCount;
+
+    /** The typical time of the last batch. It may be an outlier, so it only affects timeouts. */
+    private long lastBatchTimeMs = NONE;
+
+    /** The append time of the last batch that advanced a backlog. */
     private long lastProgressMs;
     /** Unless it is negative, the producer has come this close to the clock even without a record for this partition. */
     private long estimatedLagMs = -1;
@@ -54,44 +64,57 @@ final class ProducerHold {
     }
 
     /** Reads the output of {@link #writeState}. */
-    ProducerHold(JobSpec.Source source, ByteReader input, long clockMs) {
+    ProducerHold(JobSpec.Source source, ByteReader input, int stateVersion, long clockMs) {
         this.source = source;
         producerId = input.readZigzag();
         cadence = new ProducerCadence(input);
         lastAppendMs = readTime(input, clockMs);
-        newestTimeMs = readTime(input, clockMs);
+        lastBatchTimeMs = readTime(input, clockMs);
         lastProgressMs = readTime(input, clockMs);
         pauseStartMs = readTime(input, clockMs);
         closeTimeMs = readTime(input, clockMs);
         catchUpTimeMs = readTime(input, clockMs);
         catchUpLagMs = input.readZigzag();
         estimatedLagMs = input.readZigzag();
+        if (stateVersion <= LAST_VERSION_WITHOUT_POSITION) {
+            position.acceptTime(lastBatchTimeMs, lastAppendMs);
+        } else {
+            deferredBatchCount = input.readByte();
+            position.readState(input, clockMs);
+        }
     }
 
     void writeState(ByteWriter output, long clockMs) {
         output.writeZigzag(producerId);
         cadence.writeState(output);
         for (long timeMs :
-                new long[] {lastAppendMs, newestTimeMs, lastProgressMs, pauseStartMs, closeTimeMs, catchUpTimeMs}) {
-            output.writeZigzag(timeMs == NONE ? -1 : clockMs - timeMs);
+                new long[] {lastAppendMs, lastBatchTimeMs, lastProgressMs, pauseStartMs, closeTimeMs, catchUpTimeMs}) {
+            writeTime(output, timeMs, clockMs);
         }
         output.writeZigzag(catchUpLagMs);
         output.writeZigzag(estimatedLagMs);
+        output.writeByte(deferredBatchCount);
+        position.writeState(output, clockMs);
     }
 
     /** No stored time is after {@code clockMs}. */
-    private static long readTime(ByteReader input, long clockMs) {
+    static void writeTime(ByteWriter output, long timeMs, long clockMs) {
+        output.writeZigzag(timeMs == NONE ? -1 : clockMs - timeMs);
+    }
+
+    static long readTime(ByteReader input, long clockMs) {
         long ageMs = input.readZigzag();
         return ageMs < 0 ? NONE : clockMs - ageMs;
     }
 
-    /** Whether even the newest record of the batch needs a hold to be on time. */
+    /** Whether the typical record of the batch needs a hold to be on time. */
     static boolean isBehind(JobSpec.Source source, BatchSummary batch) {
-        return needsHold(source, batch, batch.getAppendTimeMs() - batch.getNewestTimeMs());
+        return batch.getAppendTimeMs() - batch.getTypicalTimeMs() > findMaxPromptAgeMs(source, batch);
     }
 
-    private static boolean needsHold(JobSpec.Source source, BatchSummary batch, long ageMs) {
-        return ageMs > REGULAR_GAP_MS && ageMs > source.buildOutOfOrderness().findValueAt(batch.getAppendTimeMs());
+    /** An older record needs a hold to be on time. */
+    private static long findMaxPromptAgeMs(JobSpec.Source source, BatchSummary batch) {
+        return Math.max(REGULAR_GAP_MS, source.buildOutOfOrderness().findValueAt(batch.getAppendTimeMs()));
     }
 
     long getProducerId() {
@@ -104,7 +127,7 @@ final class ProducerHold {
 
     /** The time at which the producer holds the watermark. It does not decrease with {@code clockMs}. */
     long getProgressMs(long clockMs) {
-        return estimatedLagMs < 0 ? newestTimeMs : Math.max(newestTimeMs, getEstimateMs(clockMs));
+        return estimatedLagMs < 0 ? position.getTimeMs() : Math.max(position.getTimeMs(), getEstimateMs(clockMs));
     }
 
     private long getEstimateMs(long clockMs) {
@@ -114,7 +137,7 @@ final class ProducerHold {
     WatermarkHold describeHold(long clockMs) {
         boolean backlog = hasBacklog(clockMs);
         return new WatermarkHold(
-                backlog ? WatermarkHold.BACKLOG : WatermarkHold.STEADY_PRODUCER, newestTimeMs, producerId);
+                backlog ? WatermarkHold.BACKLOG : WatermarkHold.STEADY_PRODUCER, position.getTimeMs(), producerId);
     }
 
     /**
@@ -128,8 +151,9 @@ final class ProducerHold {
             return false;
         }
         long availableUntilMs = Math.min(clockMs, faultStartMs);
-        return newestTimeMs != NONE
-                && ((isSteady() && availableUntilMs - newestTimeMs <= source.producerTimeoutMs())
+        long timeMs = position.getTimeMs();
+        return timeMs != NONE
+                && ((isSteady() && availableUntilMs - Math.max(timeMs, lastBatchTimeMs) <= source.producerTimeoutMs())
                         || hasBacklog(availableUntilMs));
     }
 
@@ -138,7 +162,7 @@ final class ProducerHold {
         if (catchUpTimeMs == NONE || clockMs - catchUpTimeMs > source.failoverTimeoutMs()) {
             return false;
         }
-        long timeoutMs = Math.min(BACKLOG_TIMEOUT_MS, 2 * (lastProgressMs - newestTimeMs));
+        long timeoutMs = Math.min(BACKLOG_TIMEOUT_MS, 2 * (lastProgressMs - position.getTimeMs()));
         return clockMs - lastProgressMs <= Math.max(timeoutMs, isSteady() ? source.producerTimeoutMs() : 0);
     }
 
@@ -172,28 +196,66 @@ final class ProducerHold {
      */
     void observeBatch(BatchSummary batch, boolean backlog, boolean duringFault) {
         long appendTimeMs = batch.getAppendTimeMs();
-        cadence.observeGap(
-                batch, appendTimeMs - lastAppendMs, needsHold(source, batch, batch.getDelayMs()), duringFault);
-        lastAppendMs = appendTimeMs;
-        closeTimeMs = NONE;
+        long maxPromptAgeMs = findMaxPromptAgeMs(source, batch);
+        long previousMs = position.getTimeMs();
+        boolean hadBacklog = hasBacklog(appendTimeMs);
         // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
-        if (batch.getNewestTimeMs() <= newestTimeMs) {
-            estimatedLagMs = batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG) ? estimatedLagMs : -1;
+        boolean isNewer = batch.getTypicalTimeMs() > (hadBacklog ? previousMs : lastBatchTimeMs);
+        if (isNewer && backlog && !hadBacklog && !isSteady()) {
+            // The median of a slow producer's earlier records may be seconds old.
+            position.resetPosition();
+        }
+        boolean isIdleGap = estimatedLagMs >= 0 && appendTimeMs - getEstimateMs(appendTimeMs) <= LONG_GAP_MS;
+        position.observeBatch(batch, maxPromptAgeMs, isIdleGap);
+        closeTimeMs = NONE;
+        if (!duringFault && mayExplainGap(batch)) {
+            deferredBatchCount++;
+            estimatedLagMs = -1;
             return;
         }
-        long lagMs = appendTimeMs - batch.getNewestTimeMs();
-        boolean hadBacklog = hasBacklog(appendTimeMs);
-        if (!isBehind(source, batch) || (!hadBacklog && !backlog)) {
-            catchUpTimeMs = NONE;
-        } else if (backlog || lagMs <= catchUpLagMs - MIN_CATCH_UP_MS) {
-            catchUpTimeMs = appendTimeMs;
-            catchUpLagMs = lagMs;
+        cadence.observeGap(batch, appendTimeMs - lastAppendMs, batch.getDelayMs() > maxPromptAgeMs, duringFault);
+        deferredBatchCount = 0;
+        lastAppendMs = appendTimeMs;
+        lastBatchTimeMs = batch.usesMedian() ? batch.getTypicalTimeMs() : position.getTimeMs();
+        if (isNewer) {
+            updateBacklog(batch, backlog, hadBacklog);
         }
-        newestTimeMs = batch.getNewestTimeMs();
-        lastProgressMs = appendTimeMs;
-        boolean estimable =
-                batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG) && lagMs <= REGULAR_GAP_MS && !duringFault;
-        estimatedLagMs = estimable ? Math.max(PAUSE_MS, batch.getDelayMs()) : -1;
-        pauseStartMs = NONE;
+        updateEstimate(batch, position.getTimeMs() > previousMs, duringFault);
+    }
+
+    /**
+     * Whether the batch suggests that a steady producer was idle, but may be an outlier at the start of a backlog. The
+     * next batches then decide.
+     */
+    private boolean mayExplainGap(BatchSummary batch) {
+        return isSteady()
+                && !position.isCurrent()
+                && batch.getAppendTimeMs() - batch.getDelayMs() - lastAppendMs > LONG_GAP_MS
+                && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT;
+    }
+
+    /** A batch that is not behind may be an outlier, so it ends the backlog only once the producer is current. */
+    private void updateBacklog(BatchSummary batch, boolean backlog, boolean hadBacklog) {
+        boolean isBehind = isBehind(source, batch);
+        long lagMs = batch.getAppendTimeMs() - batch.getTypicalTimeMs();
+        if (isBehind ? !hadBacklog && !backlog : position.isCurrent()) {
+            catchUpTimeMs = NONE;
+        } else if (isBehind) {
+            lastProgressMs = batch.getAppendTimeMs();
+            if (backlog || lagMs <= catchUpLagMs - MIN_CATCH_UP_MS) {
+                catchUpTimeMs = lastProgressMs;
+                catchUpLagMs = lagMs;
+            }
+        }
+    }
+
+    private void updateEstimate(BatchSummary batch, boolean advanced, boolean duringFault) {
+        if (!position.isCurrent() || !batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
+            estimatedLagMs = -1;
+        } else if (advanced) {
+            boolean estimable = batch.getAppendTimeMs() - batch.getNewestTimeMs() <= REGULAR_GAP_MS && !duringFault;
+            estimatedLagMs = estimable ? Math.max(PAUSE_MS, batch.getDelayMs()) : -1;
+            pauseStartMs = NONE;
+        }
     }
 }

@@ -105,7 +105,7 @@ class ReplayPropertyTest {
         reader.readBatches(batches, events, log.get(entryCount - 1).timeMs);
     }
 
-    /** Input of release 0.2.0 and then of this one: producers that lag, pause and close, with faults, and with malformed, future and expired records. */
+    /** Input of releases 0.2.0, 0.3.0 and this one, in turn: producers that lag, pause and close, with faults, and with malformed, future and expired records. */
     private static List<Entry> generateLog(Random random) {
         List<Entry> log = new ArrayList<>();
         long[] lagsMs = new long[PRODUCER_COUNT];
@@ -155,6 +155,7 @@ class ReplayPropertyTest {
                             upgraded ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : InputBatches.SPARSE_PRODUCER_FLAG);
                 }
                 InputBatches.addFlags(batch, upgraded ? RecordBatches.FAULT_REPORTS_FLAG : 0);
+                InputBatches.addFlags(batch, log.size() >= upgradeIndex + 300 ? RecordBatches.MEDIAN_POSITION_FLAG : 0);
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
             }

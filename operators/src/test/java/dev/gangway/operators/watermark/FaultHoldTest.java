@@ -167,7 +167,7 @@ class FaultHoldTest extends PartitionDriver {
         reportPastFaults(300_000, RECONNECT);
         drainBacklog(400);
         assertThat(lateCount).isZero();
-        advanceTime(1);
+        advanceTime(1000);
         assertFollowsClock();
     }
 
@@ -178,7 +178,7 @@ class FaultHoldTest extends PartitionDriver {
         advanceTime(2400);
         appendEvents(startMs, startMs + 10);
         advanceTime(1000);
-        assertThat(watermark.describeHold()).isEqualTo(new WatermarkHold(WatermarkHold.BACKLOG, newestMs, producerId));
+        assertThat(watermark.describeHold()).isEqualTo(new WatermarkHold(WatermarkHold.BACKLOG, startMs, producerId));
         advanceTime(1);
         assertFollowsClock();
     }
@@ -261,7 +261,7 @@ class FaultHoldTest extends PartitionDriver {
         advanceTime(2000);
         assertHeldByProducer();
         if (reconnects) {
-            appendEvents(newestMs + 10);
+            appendEvents(newestMs + 10, newestMs + 10, newestMs + 10, newestMs + 10);
             advanceTime(10_000);
             assertHeldByProducer();
         } else {

@@ -19,6 +19,7 @@ abstract class PartitionDriver {
     long nowMs = 1_000_000;
     long producerId = 7;
     int flags = RecordBatches.ALL_PARTITIONS_FLAG;
+    int releaseFlags = RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.MEDIAN_POSITION_FLAG;
     boolean irregularProducers;
     long newestMs;
     int lateCount;
@@ -31,7 +32,7 @@ abstract class PartitionDriver {
 
     void appendEvents(long... eventTimesMs) {
         watermark.advanceClock(nowMs);
-        batch.resetSummary(producerId, nowMs, 1, flags | RecordBatches.FAULT_REPORTS_FLAG);
+        batch.resetSummary(producerId, nowMs, 1, flags | releaseFlags);
         for (long eventTimeMs : eventTimesMs) {
             lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
             batch.addEventTime(eventTimeMs, watermark.getWatermark());

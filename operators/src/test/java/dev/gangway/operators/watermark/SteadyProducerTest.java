@@ -37,7 +37,7 @@ class SteadyProducerTest extends PartitionDriver {
     }
 
     @ParameterizedTest
-    @CsvSource({"5000, 201, 201", "1000, 300, 150"})
+    @CsvSource({"5000, 804, 201", "1000, 300, 150"})
     void idleGapsEndTheSteadiness(long steadyMs, long idleMs, long gapMs) {
         produceFreshEvents(steadyMs, 10);
         produceFreshEvents(idleMs, gapMs);

@@ -45,7 +45,13 @@ public final class RecordBatches {
     /** Set by a producer, and not stored: the batch is appended only if its partition ends at its base offset. */
     public static final int EXPECTED_OFFSET_FLAG = 0x0200;
 
-    /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 also used 0x2000 and 0x1000. */
+    /**
+     * Set on every batch since release 0.4.0, and valid only with {@link #FAULT_REPORTS_FLAG}: the watermark follows the
+     * median event time of a producer that is behind.
+     */
+    public static final int MEDIAN_POSITION_FLAG = 0x2000;
+
+    /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 gave 0x2000 and 0x1000 other meanings. */
     public static final int LEADER_FLAGS = 0x7c00;
 
     private RecordBatches() {}
