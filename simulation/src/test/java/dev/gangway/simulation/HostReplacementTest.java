@@ -10,15 +10,15 @@ import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A log node moves to another host twice while its peers are down, so only the coordinators know the first one. */
 class HostReplacementTest {
     private final RecoveryFixture fixture = new RecoveryFixture(3);
 
-    @ParameterizedTest(name = "powerLoss={0}")
-    @ValueSource(booleans = {false, true})
-    void watermarkWaitsForTheClientsOfTheFirstHostOnlyIfItIsSilent(boolean powerLoss) {
+    @ParameterizedTest(name = "powerLoss={0} restartsAgain={1}")
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void watermarkWaitsForTheClientsOfTheFirstHostOnlyIfItIsSilent(boolean powerLoss, boolean restartsAgain) {
         JobSpec spec = RecoveryFixture.createSpec(JOB, List.of());
         fixture.submitJob(spec.replaceSource(
                 new SourceBuilder(spec.source()).setFailoverTimeoutMs(45_000).buildSource()));
@@ -32,7 +32,10 @@ class HostReplacementTest {
             firstHost.killProcess();
         }
         fixture.runForSeconds(3);
-        startReplacement("second-replacement");
+        SimulatedHost secondHost = startReplacement("second-replacement");
+        if (restartsAgain) {
+            secondHost.restartProcess();
+        }
         fixture.getLogNode(0).restartProcess();
         fixture.getLogNode(1).restartProcess();
         fixture.runForSeconds(25);

@@ -23,10 +23,16 @@ public final class NodeRegistry {
     private static final long SWEEP_INTERVAL_MS = 1_000;
     private static final long DEAD_WORKER_RETENTION_MS = TimeUnit.HOURS.toMillis(24);
 
+    /** The longest request timeout of stock clients, for which they may wait on a log node's previous address. */
+    private static final long RELOCATION_MEMORY_MS = 60_000;
+
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
     private final Map<String, Long> deadSinceMs = new HashMap<>();
+    private final List<Relocation> relocations = new ArrayList<>();
+
+    private record Relocation(LogNodeInfo previous, long timeMs) {}
 
     public NodeRegistry(LeaderClock clock, MetadataStore store, Membership membership) {
         this.clock = clock;
@@ -51,8 +57,8 @@ public final class NodeRegistry {
         } else if (session instanceof LogSession logSession) {
             NodeMessage.RegisterLogNode node = logSession.getRegistration();
             LogNodeRecord previous = metadata.findLogNode(nodeId);
-            if (previous != null && !previous.info().address().equals(node.address())) {
-                session.sendMessage(new CoordinatorMessage.Relocated(previous.info()));
+            if (previous != null && previous.incarnation() != node.incarnation()) {
+                reportRelocations(logSession, previous.info());
             }
             int brokerId = previous == null
                     ? metadata.getNextBrokerId()
@@ -67,6 +73,19 @@ public final class NodeRegistry {
                 store.proposeChanges(List.of(new Change.PutLogNode(current)));
             }
         }
+    }
+
+    /** Tells each new process of a node its recent addresses, since the previous process may have ended before the wait. */
+    private void reportRelocations(LogSession session, LogNodeInfo previous) {
+        long nowMs = clock.getTimeMs();
+        relocations.removeIf(relocation -> nowMs - relocation.timeMs() > RELOCATION_MEMORY_MS);
+        if (!previous.address().equals(session.getRegistration().address())) {
+            relocations.add(new Relocation(previous, nowMs));
+        }
+        relocations.stream()
+                .map(Relocation::previous)
+                .filter(info -> info.id().equals(session.getNodeId()))
+                .forEach(info -> session.sendMessage(new CoordinatorMessage.Relocated(info)));
     }
 
     /**

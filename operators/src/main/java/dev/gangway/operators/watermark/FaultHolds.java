@@ -9,6 +9,7 @@ import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,16 @@ final class FaultHolds {
     private static final long NEVER = Long.MAX_VALUE;
     private static final List<Fault> FAULTS = List.of(Fault.values());
 
+    /** The faults after which clients back off and retry. */
+    private static final Set<Fault> FAULTS_WITH_ERRORS =
+            Set.of(Fault.LEADER_CHANGE, Fault.REFUSAL, Fault.NO_SPACE, Fault.RECONNECT);
+
     private final JobSpec.Source source;
     private final List<Hold> holds = new ArrayList<>();
     private long lastReportMs = Watermarks.MIN;
-    private long lastExpiryMs = Watermarks.MIN;
+
+    /** An earlier hold explains the delay of a record with an event time below this. */
+    private long explainedUntilMs = Watermarks.MIN;
 
     private static final class Hold {
         final Fault fault;
@@ -36,6 +43,9 @@ final class FaultHolds {
         long faultBeginMs;
         long expiryMs = NEVER;
         boolean ongoing = true;
+        /** Whether a cold start has stopped the watermark at {@link #startMs}. Until then it trails the clock. */
+        boolean stopped;
+
         /** Whether the topic has producers that the partition's reader does not know. */
         boolean irregularProducers;
 
@@ -59,10 +69,12 @@ final class FaultHolds {
         }
         for (Fault fault : FAULTS) {
             if (report.containsFault(fault) && findOngoingHold(fault) == null) {
-                addHold(new Hold(
-                        fault,
-                        fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs,
-                        timeMs));
+                addHold(
+                        new Hold(
+                                fault,
+                                fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs,
+                                timeMs),
+                        report.legacy());
             }
         }
         for (Hold hold : holds) {
@@ -81,13 +93,13 @@ final class FaultHolds {
     }
 
     /** A fault that ends, explains or prolongs another concerns the same waiting producers, so it takes over its start. */
-    private void addHold(Hold hold) {
+    private void addHold(Hold hold, boolean legacy) {
         for (Hold cause : holds) {
             boolean explains = cause.fault == Fault.UNAVAILABLE
                     || (cause.fault == Fault.SILENT_NODE && hold.fault == Fault.RECONNECT);
-            // A reconnecting producer may send its backlog to the silent node, and a restarted leader cannot date a
-            // silence.
-            boolean prolongs = cause.fault == Fault.RECONNECT && hold.fault == Fault.SILENT_NODE;
+            // A producer that is waiting to retry may send its backlog to the silent node.
+            boolean prolongs = hold.fault == Fault.SILENT_NODE
+                    && (legacy ? cause.fault == Fault.RECONNECT : FAULTS_WITH_ERRORS.contains(cause.fault));
             if ((cause.ongoing && explains) || prolongs) {
                 hold.startMs = Math.min(hold.startMs, cause.startMs);
                 hold.irregularProducers |= cause.irregularProducers;
@@ -103,6 +115,9 @@ final class FaultHolds {
         hold.ongoing = report.ongoing().contains(hold.fault);
         if (!hold.ongoing) {
             hold.expiryMs = timeMs + computeWaitMs(hold.fault, timeMs - hold.faultBeginMs);
+            if (hold.fault == Fault.COLD_START && !report.legacy()) {
+                stopColdStart(hold, timeMs);
+            }
         } else if (hold.fault == Fault.SILENT_NODE) {
             // The leader may have learned of the silence only after another hold began for it.
             hold.startMs = Math.min(hold.startMs, timeMs - report.silenceMs());
@@ -110,6 +125,28 @@ final class FaultHolds {
             hold.expiryMs = hold.expiryMs == NEVER ? expiryMs : Math.max(hold.expiryMs, expiryMs);
         } else if (hold.fault == Fault.OTHER_TOPIC) {
             hold.expiryMs = hold.faultBeginMs + source.failoverTimeoutMs();
+        }
+    }
+
+    /** The topic has its first record. Its producers and the log's code for them stay slow for longer than the wait. */
+    private void stopColdStart(Hold hold, long timeMs) {
+        hold.stopped = true;
+        hold.faultBeginMs = timeMs;
+        hold.startMs = timeMs - source.producerTimeoutMs();
+        explainedUntilMs = Math.max(explainedUntilMs, timeMs + source.reconnectTimeoutMs());
+    }
+
+    /**
+     * A producer's first batch is behind. If the producer started with the topic's first ones, others may be slower
+     * still, so the wait of the cold start begins again.
+     */
+    void observeSlowStart(long eventTimeMs, long clockMs) {
+        for (Hold hold : holds) {
+            if (hold.stopped
+                    && eventTimeMs < hold.faultBeginMs + source.producerTimeoutMs()
+                    && clockMs < hold.faultBeginMs + source.reconnectTimeoutMs()) {
+                hold.expiryMs = Math.max(hold.expiryMs, clockMs + source.producerTimeoutMs());
+            }
         }
     }
 
@@ -129,7 +166,7 @@ final class FaultHolds {
         }
         for (int index = holds.size() - 1; index >= 0; index--) {
             if (holds.get(index).expiryMs <= clockMs) {
-                lastExpiryMs = Math.max(lastExpiryMs, holds.remove(index).expiryMs);
+                explainedUntilMs = Math.max(explainedUntilMs, holds.remove(index).expiryMs);
             }
         }
     }
@@ -160,7 +197,7 @@ final class FaultHolds {
 
     /** Whether a fault can explain the delay of a record with {@code eventTimeMs}. */
     boolean mayHaveDelayed(long eventTimeMs) {
-        return !holds.isEmpty() || eventTimeMs < lastExpiryMs;
+        return !holds.isEmpty() || eventTimeMs < explainedUntilMs;
     }
 
     /**
@@ -176,10 +213,10 @@ final class FaultHolds {
         return limitMs;
     }
 
-    /** A cold start trails the clock instead of stopping it, since a topic may stay empty for any time. */
+    /** An empty topic trails the clock instead of stopping it, since it may stay empty for any time. */
     private long limitClockMs(Hold hold, long clockMs, boolean allSteady) {
         if (hold.fault == Fault.COLD_START) {
-            return clockMs - source.producerTimeoutMs();
+            return hold.stopped ? hold.startMs : clockMs - source.producerTimeoutMs();
         }
         // Only a steady producer is fast enough to fill its buffer with the records for another topic.
         return hold.fault == Fault.OTHER_TOPIC || (allSteady && !hold.irregularProducers) ? clockMs : hold.startMs;
@@ -217,25 +254,27 @@ final class FaultHolds {
 
     void writeState(ByteWriter output) {
         output.writeZigzag(lastReportMs);
-        output.writeZigzag(lastExpiryMs);
+        output.writeZigzag(explainedUntilMs);
         output.writeVarint(holds.size());
         for (Hold hold : holds) {
             output.writeByte(FAULTS.indexOf(hold.fault));
             output.writeZigzag(hold.startMs);
             output.writeZigzag(hold.faultBeginMs);
             output.writeZigzag(hold.expiryMs);
-            output.writeByte(hold.ongoing ? 1 : 0);
+            output.writeByte((hold.ongoing ? 1 : 0) | (hold.stopped ? 2 : 0));
             output.writeByte(hold.irregularProducers ? 1 : 0);
         }
     }
 
     void readState(ByteReader input) {
         lastReportMs = input.readZigzag();
-        lastExpiryMs = input.readZigzag();
+        explainedUntilMs = input.readZigzag();
         for (long count = input.readVarint(); count > 0; count--) {
             Hold hold = new Hold(FAULTS.get(input.readByte()), input.readZigzag(), input.readZigzag());
             hold.expiryMs = input.readZigzag();
-            hold.ongoing = input.readByte() != 0;
+            int bits = input.readByte();
+            hold.ongoing = (bits & 1) != 0;
+            hold.stopped = (bits & 2) != 0;
             hold.irregularProducers = input.readByte() != 0;
             holds.add(hold);
         }

@@ -116,6 +116,9 @@ public final class LiveWatermark implements PartitionWatermark {
         boolean backlog = batch.getTypicalTimeMs() >= watermark
                 && ProducerHold.isBehind(source, batch)
                 && faults.mayHaveDelayed(batch.getTypicalTimeMs());
+        if (backlog && batch.getBaseSequence() == 0) {
+            faults.observeSlowStart(batch.getTypicalTimeMs(), clockMs);
+        }
         if (sender == null && mayHoldWatermark(batch, backlog) && producers.size() < MAX_PRODUCER_COUNT) {
             sender = new ProducerHold(source, batch);
             producers.add(sender);

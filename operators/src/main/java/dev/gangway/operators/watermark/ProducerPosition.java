@@ -73,7 +73,8 @@ final class ProducerPosition {
         if (isOutlier) {
             return;
         }
-        if (current && (batch.getDelayMs() <= maxAgeMs || !times.hasTimeBetween(confirmedMs, appendTimeMs - maxAgeMs))) {
+        if (current
+                && (batch.getDelayMs() <= maxAgeMs || !times.hasTimeBetween(confirmedMs, appendTimeMs - maxAgeMs))) {
             acceptTime(batch.getNewestTimeMs(), appendTimeMs);
         } else {
             addTimes(batch, maxAgeMs);

@@ -148,7 +148,7 @@ class ReplayPropertyTest {
                 lagsMs[producer] = Math.max(0, lagsMs[producer] - random.nextInt(60));
                 List<byte[]> values = generateValues(random, offset, clockMs - lagsMs[producer]);
                 ByteBuf batch = InputBatches.createBatch(offset, clockMs, producer, Compression.NONE, values);
-                batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? 1 : -1);
+                batch.setInt(RecordBatches.BASE_SEQUENCE_OFFSET, producer == 0 ? random.nextInt(20) : -1);
                 if (producer != 1 && random.nextInt(10) > 0) {
                     InputBatches.addFlags(
                             batch,
@@ -168,7 +168,13 @@ class ReplayPropertyTest {
         ongoing.removeIf(fault -> random.nextInt(12) > 0);
         Set<Fault> occurred = EnumSet.allOf(Fault.class);
         occurred.removeIf(fault -> random.nextInt(12) > 0);
-        return new FaultReport(ongoing, occurred, random.nextInt(4) == 0, random.nextInt(500), random.nextInt(46_000));
+        return new FaultReport(
+                ongoing,
+                occurred,
+                random.nextInt(4) == 0,
+                random.nextInt(500),
+                random.nextInt(46_000),
+                random.nextInt(4) == 0);
     }
 
     private static List<byte[]> generateValues(Random random, long baseOffset, long timeMs) {

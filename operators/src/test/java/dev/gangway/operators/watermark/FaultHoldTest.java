@@ -140,6 +140,60 @@ class FaultHoldTest extends PartitionDriver {
         assertFollowsClock();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silenceDuringTheWaitForRetriesHoldsFromTheEarlierFaultExceptInRelease030(boolean legacy) {
+        reportPastFaults(700, LEADER_CHANGE);
+        advanceTime(500);
+        long silenceStartMs = nowMs;
+        reportFaults(300, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, 300, legacy));
+        advanceTime(10_000);
+        assertHeldAt(legacy ? silenceStartMs : startMs);
+    }
+
+    @Test
+    void coldStartLastsWhileItsProducersFirstBatchesArriveBehind() {
+        flags = 0;
+        baseSequence = 0;
+        reportOngoingFaults(COLD_START);
+        advanceTime(600_000);
+        long firstEventMs = nowMs - 300;
+        reportOngoingFaults();
+        for (int count = 0; count < 5; count++) {
+            producerId++;
+            appendEvents(firstEventMs);
+            advanceTime(1500);
+        }
+        assertThat(lateCount).isZero();
+
+        producerId++;
+        appendEvents(nowMs - 100);
+        advanceTime(500);
+        assertFollowsClock();
+    }
+
+    @Test
+    void coldStartOfRelease030TrailsTheClockUntilItsEnd() {
+        reportFaults(1, new FaultReport(Set.of(COLD_START), Set.of(), false, 0, 0, true));
+        advanceTime(10_000);
+        reportFaults(1, new FaultReport(Set.of(), Set.of(), false, 0, 0, true));
+        advanceTime(1000);
+        assertHeldAt(nowMs - 2000);
+    }
+
+    @Test
+    void steadyProducerMayFallFarBehindSoonAfterAColdStart() {
+        reportOngoingFaults(COLD_START);
+        reportOngoingFaults();
+        produceFreshEvents(4000, 10);
+        for (int count = 0; count < 1000; count++) {
+            advanceTime(10);
+            appendEvents(newestMs + 5);
+        }
+        drainBacklog(10);
+        assertThat(lateCount).isZero();
+    }
+
     @Test
     void lackOfSpaceHoldsForAsLongAsItLasts() {
         reportOngoingFaults(NO_SPACE);

@@ -18,6 +18,7 @@ abstract class PartitionDriver {
             WatermarkFactory.createForSource(SourceJobs.createJsonJob().source());
     long nowMs = 1_000_000;
     long producerId = 7;
+    int baseSequence = 1;
     int flags = RecordBatches.ALL_PARTITIONS_FLAG;
     int releaseFlags = RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.MEDIAN_POSITION_FLAG;
     boolean irregularProducers;
@@ -32,7 +33,7 @@ abstract class PartitionDriver {
 
     void appendEvents(long... eventTimesMs) {
         watermark.advanceClock(nowMs);
-        batch.resetSummary(producerId, nowMs, 1, flags | releaseFlags);
+        batch.resetSummary(producerId, nowMs, baseSequence, flags | releaseFlags);
         for (long eventTimeMs : eventTimesMs) {
             lateCount += eventTimeMs < watermark.getWatermark() ? 1 : 0;
             batch.addEventTime(eventTimeMs, watermark.getWatermark());

@@ -8,17 +8,23 @@ import java.util.Set;
  * list as ongoing has ended.
  *
  * <p>Stored layout, from the lowest bit: ongoing (10 bits), occurred (10), irregularProducers (1), delayMs (15),
- * silenceMs (27). Longer durations are clamped.
+ * silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
  *
  * @param occurred the faults that ended since the previous report, which may not have listed them
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
  *     reader may never have seen
  * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}, or age of a batch with a {@code REFUSAL}
  * @param silenceMs for {@code SILENT_NODE}, the shortest silence of such a node
+ * @param legacy whether release 0.3.0 stored the report, which then keeps that release's rules
  */
 @SuppressWarnings("EnumOrdinal") // The stored form of a fault is its position.
 public record FaultReport(
-        Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
+        Set<Fault> ongoing,
+        Set<Fault> occurred,
+        boolean irregularProducers,
+        long delayMs,
+        long silenceMs,
+        boolean legacy) {
     public static final long MAX_DELAY_MS = Short.MAX_VALUE;
 
     private static final int OCCURRED_SHIFT = 10;
@@ -26,6 +32,11 @@ public record FaultReport(
     private static final int DELAY_SHIFT = 21;
     private static final int SILENCE_SHIFT = 36;
     private static final long MAX_SILENCE_MS = (1 << 27) - 1;
+
+    public FaultReport(
+            Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
+        this(ongoing, occurred, irregularProducers, delayMs, silenceMs, false);
+    }
 
     public boolean containsFault(Fault fault) {
         return ongoing.contains(fault) || occurred.contains(fault);
@@ -36,7 +47,8 @@ public record FaultReport(
                 | encodeFaults(occurred) << OCCURRED_SHIFT
                 | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
                 | Math.min(delayMs, MAX_DELAY_MS) << DELAY_SHIFT
-                | Math.min(silenceMs, MAX_SILENCE_MS) << SILENCE_SHIFT;
+                | Math.min(silenceMs, MAX_SILENCE_MS) << SILENCE_SHIFT
+                | (legacy ? 0 : Long.MIN_VALUE);
     }
 
     public static FaultReport decodeReport(long bits) {
@@ -45,7 +57,8 @@ public record FaultReport(
                 decodeFaults(bits >>> OCCURRED_SHIFT),
                 (bits >>> IRREGULAR_SHIFT & 1) != 0,
                 bits >>> DELAY_SHIFT & MAX_DELAY_MS,
-                bits >>> SILENCE_SHIFT);
+                bits >>> SILENCE_SHIFT & MAX_SILENCE_MS,
+                bits >= 0);
     }
 
     private static long encodeFaults(Set<Fault> faults) {
