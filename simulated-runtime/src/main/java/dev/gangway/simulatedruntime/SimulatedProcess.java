@@ -20,6 +20,7 @@ public final class SimulatedProcess {
 
     private boolean running = true;
     private boolean paused;
+    private boolean closedConnections;
 
     SimulatedProcess(SimulatedHost host, EventQueue events, SimulatedNetwork sharedNetwork, SplittableRandom random) {
         this.host = host;
@@ -46,6 +47,11 @@ public final class SimulatedProcess {
     /** False once this run has ended, even if the host has restarted. */
     public boolean isRunning() {
         return running;
+    }
+
+    /** Whether this run has ended while its host had power, so that its peers observed a close. */
+    public boolean hasClosedConnections() {
+        return closedConnections;
     }
 
     boolean isPaused() {
@@ -82,6 +88,7 @@ public final class SimulatedProcess {
 
     void terminateProcess() {
         running = false;
+        closedConnections = host.isPoweredOn();
         deferredTasks.clear();
         network.abortConnections();
         disk.abortOperations();

@@ -93,13 +93,14 @@ final class TimelinessReader {
                 fault.isEmpty() ? describeRunningJob(job, metrics) : fault);
     }
 
-    /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row. */
+    /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row.
+     * The former stops at the first record, for as long again. */
     private static long computeAllowedLagMs(JobSpec.Source source, @Nullable AttemptMetrics metrics) {
         WatermarkHold hold = findHold(metrics);
         boolean coldStart = hold != null && hold.cause().equalsIgnoreCase(Fault.COLD_START.name());
         return source.maxOutOfOrdernessMs()
                 + MAX_PROCESSING_LAG_MS
-                + (coldStart ? source.producerTimeoutMs() : 0)
+                + (coldStart ? 2 * source.producerTimeoutMs() : 0)
                 + (metrics == null ? 0 : metrics.getIdleLagMs());
     }
 

@@ -27,7 +27,10 @@ public final class FaultReporter {
     private final Map<Fault, Long> reportedTimesMs = new EnumMap<>(Fault.class);
     private final Set<Fault> pendingFaults = EnumSet.noneOf(Fault.class);
     private @Nullable FaultReport lastReport;
-    private boolean restarted;
+
+    /** Until the first report: whether the topic may have had irregular producers when the shard's clock stopped. */
+    private boolean wasIrregular;
+
     private long seenPauseMs;
     private long lastSilenceMs = NO_SILENCE;
     private boolean commitStalled;
@@ -44,10 +47,10 @@ public final class FaultReporter {
         if (clockAgeMs >= 0) {
             reportedTimesMs.values().removeIf(timeMs -> timeMs >= lastEntryMs);
             pendingFaults.add(Fault.LEADER_CHANGE);
-            restarted = detector.getStartTimeMs() > lastEntryMs;
-        }
-        if (restarted) {
-            pendingFaults.add(Fault.RECONNECT);
+            boolean restarted = detector.getStartTimeMs() > lastEntryMs;
+            addIf(pendingFaults, Fault.RECONNECT, restarted);
+            // A restarted node does not know which producers the topic had.
+            wasIrregular = restarted || topic.getIrregularForMs(lastEntryMs) > 0;
         }
     }
 
@@ -55,8 +58,10 @@ public final class FaultReporter {
         topic.written = true;
     }
 
-    public void recordIrregularProducer() {
-        topic.recordIrregularProducer(detector.getTimeMs());
+    public void extendIrregularPeriod(long durationMs) {
+        if (durationMs > 0) {
+            topic.extendIrregularPeriod(detector.getTimeMs() + durationMs);
+        }
     }
 
     /** Whether the next {@link #pollReport} yields a report. */
@@ -84,7 +89,7 @@ public final class FaultReporter {
         seenPauseMs = detector.getTotalPauseMs();
         reportedTimesMs.putAll(topic.getLastTimesMs());
         pendingFaults.clear();
-        restarted = false;
+        wasIrregular = false;
         return report;
     }
 
@@ -115,8 +120,7 @@ public final class FaultReporter {
         addIf(occurred, Fault.DELAY, pauseMs > 0);
         occurred.removeAll(ongoing);
 
-        // A restarted node does not know which producers the topic had.
-        boolean irregular = restarted || topic.getIrregularForMs(nowMs) > 0;
+        boolean irregular = wasIrregular || topic.getIrregularForMs(nowMs) > 0;
         // The refusals of an unavailable shard go into the report of its return.
         boolean onlyRefusals = unavailableMs > 0 && occurred.size() == 1 && occurred.contains(Fault.REFUSAL);
         if (lastReport != null

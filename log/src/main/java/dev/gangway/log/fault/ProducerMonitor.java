@@ -27,6 +27,11 @@ public final class ProducerMonitor {
     private static final long KNOWN_PRODUCER_GRACE_MS = 5_000;
 
     private static final long IDLE_GAP_MEMORY_MS = 1000 - 2 * REGULAR_GAP_MS;
+
+    /** For how long an irregular producer is expected to send again: three times its duration, within these limits. */
+    private static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
+
+    private static final long MAX_IRREGULAR_MEMORY_MS = 60_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -42,7 +47,7 @@ public final class ProducerMonitor {
     /** Each pause causes two log events, which replicas keep on the heap for the topic's retention. */
     private final RateLimiter eventLimiter = new RateLimiter(2000, 1000);
 
-    private boolean irregularProducerSeen;
+    private long irregularForMs;
 
     /** The producers that get a {@code PRODUCER_RESUMED} event, and then those that get a {@code PRODUCER_PAUSED} one. */
     public record Transitions(List<Long> resumedProducerIds, List<Long> pausedProducerIds) {
@@ -69,6 +74,7 @@ public final class ProducerMonitor {
         long lastIdleGapMs;
         long coveringSinceMs = NEVER;
         long irregularAfterMs;
+        long irregularSinceMs = NEVER;
         long connectionId;
         boolean continuous;
 
@@ -95,10 +101,18 @@ public final class ProducerMonitor {
             coveringSinceMs = covering ? Math.min(coveringSinceMs, timeMs) : NEVER;
             if (covering && timeMs - coveringSinceMs >= LONG_GAP_MS) {
                 irregularAfterMs = NEVER;
+                irregularSinceMs = timeMs - coveringSinceMs >= KNOWN_PRODUCER_GRACE_MS ? NEVER : irregularSinceMs;
             } else if (irregularAfterMs == NEVER) {
                 irregularAfterMs = timeMs + KNOWN_PRODUCER_GRACE_MS;
             }
             return covering;
+        }
+
+        /** A steady producer looks irregular while the log delays it, so a short irregularity is soon forgotten. */
+        long recordIrregularAppend(long timeMs) {
+            irregularSinceMs = Math.min(irregularSinceMs, timeMs);
+            return Math.max(
+                    MIN_IRREGULAR_MEMORY_MS, Math.min(MAX_IRREGULAR_MEMORY_MS, 3 * (timeMs - irregularSinceMs)));
         }
 
         /** A regular producer that begins to fall behind has long gaps too, until the age of its batches shows that. */
@@ -146,7 +160,9 @@ public final class ProducerMonitor {
         }
         boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
         producer.connectionId = connectionId;
-        irregularProducerSeen |= !covering && timeMs > producer.irregularAfterMs;
+        if (!covering && timeMs > producer.irregularAfterMs) {
+            irregularForMs = Math.max(irregularForMs, producer.recordIrregularAppend(timeMs));
+        }
 
         boolean continuous = producer.isContinuous(timeMs);
         if (continuous && !producer.continuous && eventLimiter.isWithinLimit(timeMs)) {
@@ -179,11 +195,11 @@ public final class ProducerMonitor {
         return transitions;
     }
 
-    /** Whether an irregular producer has appended since the last call. */
-    public boolean pollIrregularProducer() {
-        boolean seen = irregularProducerSeen;
-        irregularProducerSeen = false;
-        return seen;
+    /** For how long the irregular producers that have appended since the last call are expected to send again, or 0. */
+    public long pollIrregularForMs() {
+        long durationMs = irregularForMs;
+        irregularForMs = 0;
+        return durationMs;
     }
 
     /** Removes and returns the producers whose last append came on {@code connectionId}. */

@@ -7,9 +7,6 @@ import java.util.Map;
 
 /** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
 final class TopicFaults {
-    /** For how long a producer that omits partitions is expected to send again. */
-    private static final long IRREGULAR_MEMORY_MS = 60_000;
-
     /** Bounds the rate of log events. The hold of one refusal covers those that follow it this closely. */
     private static final long REFUSAL_INTERVAL_MS = 100;
 
@@ -60,10 +57,6 @@ final class TopicFaults {
 
     private boolean hasOccurredSince(Fault fault, long sinceMs) {
         return lastTimesMs.getOrDefault(fault, Long.MIN_VALUE) > sinceMs;
-    }
-
-    void recordIrregularProducer(long nowMs) {
-        extendIrregularPeriod(nowMs + IRREGULAR_MEMORY_MS);
     }
 
     void extendIrregularPeriod(long untilMs) {

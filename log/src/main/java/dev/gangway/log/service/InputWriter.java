@@ -207,9 +207,7 @@ final class InputWriter {
 
     /** Writes the events that no batch or clock entry has carried, so that the log has them without a reader too. */
     void handleTick() {
-        if (producers.pollIrregularProducer()) {
-            faults.recordIrregularProducer();
-        }
+        faults.extendIrregularPeriod(producers.pollIrregularForMs());
         if ((faults.isReportDue() || !closedProducerIds.isEmpty()) && leader.isResponsive()) {
             advanceClock();
         }

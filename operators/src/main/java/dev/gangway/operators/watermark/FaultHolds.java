@@ -22,6 +22,13 @@ final class FaultHolds {
     static final long NO_HOLD = Long.MAX_VALUE;
 
     private static final long NEVER = Long.MAX_VALUE;
+
+    /** The least time after a producer's first batch in which others that started with it are expected. */
+    private static final long MIN_START_SPREAD_MS = 500;
+
+    /** Producers whose first records took long start further apart, by up to this multiple of that delay. */
+    private static final long START_SPREAD_FACTOR = 4;
+
     private static final List<Fault> FAULTS = List.of(Fault.values());
 
     /** The faults after which clients back off and retry. */
@@ -45,6 +52,9 @@ final class FaultHolds {
         boolean ongoing = true;
         /** Whether a cold start has stopped the watermark at {@link #startMs}. Until then it trails the clock. */
         boolean stopped;
+
+        /** For a cold start that has {@link #stopped}: from this clock on, it waits only for steady producers. */
+        long settledMs = Watermarks.MIN;
 
         /** Whether the topic has producers that the partition's reader does not know. */
         boolean irregularProducers;
@@ -132,20 +142,24 @@ final class FaultHolds {
     private void stopColdStart(Hold hold, long timeMs) {
         hold.stopped = true;
         hold.faultBeginMs = timeMs;
+        hold.settledMs = timeMs + MIN_START_SPREAD_MS;
         hold.startMs = timeMs - source.producerTimeoutMs();
         explainedUntilMs = Math.max(explainedUntilMs, timeMs + source.reconnectTimeoutMs());
     }
 
     /**
-     * A producer's first batch is behind. If the producer started with the topic's first ones, others may be slower
-     * still, so the wait of the cold start begins again.
+     * Observes a producer's first batch, whose oldest record is {@code delayMs} old. If the producer started with the
+     * topic's first ones, others may be slower still. A batch that {@code isBehind} begins the cold start's wait again.
      */
-    void observeSlowStart(long eventTimeMs, long clockMs) {
+    void observeFirstBatch(long clockMs, long delayMs, boolean isBehind) {
         for (Hold hold : holds) {
             if (hold.stopped
-                    && eventTimeMs < hold.faultBeginMs + source.producerTimeoutMs()
+                    && Math.abs(clockMs - delayMs - hold.faultBeginMs) < source.producerTimeoutMs()
                     && clockMs < hold.faultBeginMs + source.reconnectTimeoutMs()) {
-                hold.expiryMs = Math.max(hold.expiryMs, clockMs + source.producerTimeoutMs());
+                long spreadMs = Math.max(MIN_START_SPREAD_MS, START_SPREAD_FACTOR * delayMs);
+                hold.settledMs = Math.max(hold.settledMs, clockMs + spreadMs);
+                hold.expiryMs =
+                        isBehind ? Math.max(hold.expiryMs, clockMs + source.producerTimeoutMs()) : hold.expiryMs;
             }
         }
     }
@@ -215,11 +229,12 @@ final class FaultHolds {
 
     /** An empty topic trails the clock instead of stopping it, since it may stay empty for any time. */
     private long limitClockMs(Hold hold, long clockMs, boolean allSteady) {
-        if (hold.fault == Fault.COLD_START) {
-            return hold.stopped ? hold.startMs : clockMs - source.producerTimeoutMs();
+        if (hold.fault == Fault.COLD_START && !hold.stopped) {
+            return clockMs - source.producerTimeoutMs();
         }
         // Only a steady producer is fast enough to fill its buffer with the records for another topic.
-        return hold.fault == Fault.OTHER_TOPIC || (allSteady && !hold.irregularProducers) ? clockMs : hold.startMs;
+        boolean producersHold = allSteady && !hold.irregularProducers && clockMs >= hold.settledMs;
+        return hold.fault == Fault.OTHER_TOPIC || producersHold ? clockMs : hold.startMs;
     }
 
     /**
@@ -263,6 +278,9 @@ final class FaultHolds {
             output.writeZigzag(hold.expiryMs);
             output.writeByte((hold.ongoing ? 1 : 0) | (hold.stopped ? 2 : 0));
             output.writeByte(hold.irregularProducers ? 1 : 0);
+            if (hold.stopped) {
+                output.writeZigzag(hold.settledMs);
+            }
         }
     }
 
@@ -276,6 +294,7 @@ final class FaultHolds {
             hold.ongoing = (bits & 1) != 0;
             hold.stopped = (bits & 2) != 0;
             hold.irregularProducers = input.readByte() != 0;
+            hold.settledMs = hold.stopped ? input.readZigzag() : Watermarks.MIN;
             holds.add(hold);
         }
     }

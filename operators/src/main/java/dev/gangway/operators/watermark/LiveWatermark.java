@@ -116,8 +116,8 @@ public final class LiveWatermark implements PartitionWatermark {
         boolean backlog = batch.getTypicalTimeMs() >= watermark
                 && ProducerHold.isBehind(source, batch)
                 && faults.mayHaveDelayed(batch.getTypicalTimeMs());
-        if (backlog && batch.getBaseSequence() == 0) {
-            faults.observeSlowStart(batch.getTypicalTimeMs(), clockMs);
+        if (batch.getBaseSequence() == 0 || (sender == null && mayHoldWatermark(batch, backlog))) {
+            faults.observeFirstBatch(clockMs, batch.getDelayMs(), backlog);
         }
         if (sender == null && mayHoldWatermark(batch, backlog) && producers.size() < MAX_PRODUCER_COUNT) {
             sender = new ProducerHold(source, batch);

@@ -250,10 +250,10 @@ final class ProducerHold {
     }
 
     private void updateEstimate(BatchSummary batch, boolean advanced, boolean duringFault) {
-        if (!position.isCurrent() || !batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
+        if (!batch.hasFlag(RecordBatches.CONTINUOUS_PRODUCER_FLAG)) {
             estimatedLagMs = -1;
-        } else if (advanced) {
-            boolean estimable = batch.getAppendTimeMs() - batch.getNewestTimeMs() <= REGULAR_GAP_MS && !duringFault;
+        } else if (advanced || !position.isCurrent()) {
+            boolean estimable = batch.getAppendTimeMs() - position.getTimeMs() <= REGULAR_GAP_MS && !duringFault;
             estimatedLagMs = estimable ? Math.max(PAUSE_MS, batch.getDelayMs()) : -1;
             pauseStartMs = NONE;
         }

@@ -10,11 +10,15 @@ import dev.gangway.protocol.job.Watermarks;
 /**
  * The event time that one producer has reached in one partition. While its records arrive promptly, that is its newest
  * one, since the log's clock bounds the watermark anyway. After an old record or a long gap, it is the median of its
- * latest records, so that neither resent duplicates nor event times that are ahead move it.
+ * latest records, so that neither resent duplicates nor event times that are ahead move it. That trails by up to eight
+ * records, so a producer that is only slightly behind also advances with the clock, as far as its last record.
  * journal/producer-position.md has the alternatives.
  */
 final class ProducerPosition {
     private static final long NONE = Watermarks.MIN;
+
+    /** How much one unconfirmed record can reduce the producer's delay: less than ordinary disorder leaves of 50 ms. */
+    private static final long MAX_CATCH_UP_MS = 20;
 
     /** The event times since the producer was last current. */
     private final EventTimeWindow window = new EventTimeWindow();
@@ -82,15 +86,21 @@ final class ProducerPosition {
     }
 
     private void addTimes(BatchSummary batch, long maxAgeMs) {
+        long gapMs = batch.getAppendTimeMs() - lastAppendMs;
         current = false;
         lastAppendMs = batch.getAppendTimeMs();
         EventTimeWindow times = batch.getLatestTimes();
+        long lastTimeMs = confirmedMs;
         for (int index = 0; index < times.getCount(); index++) {
             long timeMs = times.getTimeMs(index);
             if (timeMs >= confirmedMs - maxAgeMs) {
                 window.addTime(timeMs);
                 promptCount = timeMs >= lastAppendMs - maxAgeMs ? promptCount + 1 : 0;
+                lastTimeMs = timeMs > confirmedMs && timeMs <= batch.getNewestTimeMs() ? timeMs : lastTimeMs;
             }
+        }
+        if (gapMs <= LONG_GAP_MS && lastAppendMs - confirmedMs <= maxAgeMs + LONG_GAP_MS) {
+            confirmedMs = Math.min(lastTimeMs, confirmedMs + gapMs + MAX_CATCH_UP_MS);
         }
         if (promptCount >= window.getQuorumCount()) {
             acceptTime(batch.getNewestTimeMs(), lastAppendMs);

@@ -172,6 +172,23 @@ class FaultHoldTest extends PartitionDriver {
         assertFollowsClock();
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 500", "200, 800", "700, 2000"})
+    void coldStartOfSteadyProducersEndsSoonerTheMorePromptTheirFirstBatches(long delayMs, long expectedWaitMs) {
+        reportOngoingFaults(COLD_START);
+        advanceTime(10_000);
+        reportOngoingFaults();
+        long holdMs = nowMs - 2000;
+        baseSequence = 0;
+        appendEvents(nowMs - delayMs);
+        baseSequence = 1;
+        produceFreshEvents(expectedWaitMs - 10, 10);
+        assertHeldAt(holdMs);
+        produceFreshEvents(10, 10);
+        advanceTime(0);
+        assertFollowsClock();
+    }
+
     @Test
     void coldStartOfRelease030TrailsTheClockUntilItsEnd() {
         reportFaults(1, new FaultReport(Set.of(COLD_START), Set.of(), false, 0, 0, true));
@@ -343,7 +360,7 @@ class FaultHoldTest extends PartitionDriver {
         newestMs = nowMs - 1500;
         drainBacklog(10);
         assertThat(lateCount).isZero();
-        advanceTime(500);
+        advanceTime(510);
         assertFollowsClock();
     }
 

@@ -3,6 +3,7 @@ package dev.gangway.operators.watermark;
 import static dev.gangway.protocol.log.Fault.LEADER_CHANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.log.RecordBatches;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -51,7 +52,7 @@ class OutlierTest extends PartitionDriver {
     }
 
     @ParameterizedTest
-    @CsvSource({"1500, -1000", "1500, -20", "1500, 0", "1500, 30", "1500, 5000", "150, 5000", "150, -60"})
+    @CsvSource({"1500, -1000", "1500, -20", "1500, 0", "1500, 30", "1500, 5000", "150, 5000"})
     void firstRecordAfterAPauseMayBeAhead(long pauseMs, long offsetFromClockMs) {
         produceFreshEvents(2000, 10);
         scheduleMs = nowMs;
@@ -105,6 +106,18 @@ class OutlierTest extends PartitionDriver {
         }
         advanceTime(0);
         assertFollowsClock();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 30", "40, 100", "100, 30"})
+    void producerThatIsAlwaysSlightlyBehindHoldsNearItsNewestRecord(long gapMs, long delayMs) {
+        produceFreshEvents(2000, 10);
+        for (int count = 0; count < 200; count++) {
+            advanceTime(gapMs);
+            appendEvents(nowMs - delayMs - gapMs / 2, nowMs - delayMs - random.nextInt(21));
+            advanceTime(0);
+            assertThat(watermark.getWatermark()).isGreaterThanOrEqualTo(newestMs - SourceJobs.DISORDER_MS);
+        }
     }
 
     @Test

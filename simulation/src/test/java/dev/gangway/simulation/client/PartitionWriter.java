@@ -79,7 +79,7 @@ public final class PartitionWriter {
 
     private void sendBatches() {
         // A stock client refreshes its metadata when a connection closes, even if no request is in flight.
-        if (sentCount == 0 && lastEndpoint != null && lastEndpoint.isReset()) {
+        if (sentCount == 0 && lastEndpoint != null && lastEndpoint.wasClosed()) {
             leaderId = cluster.getShard(topic, partition).leader();
         }
         while (!backingOff && sentCount < Math.min(MAX_IN_FLIGHT, unacknowledgedBatches.size())) {

@@ -31,6 +31,11 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         return !process.isRunning() && process.getHost().isPoweredOn();
     }
 
+    /** Whether a client that was connected has observed a close, even if the host has lost power since. */
+    public boolean wasClosed() {
+        return isReset() || process.hasClosedConnections();
+    }
+
     private <T> void watchRequest(CompletableFuture<Optional<T>> response, long deadlineMs) {
         simulator.scheduleAction(CHECK_INTERVAL, () -> {
             if (isReset() || simulator.getCurrentTimeMs() >= deadlineMs) {
