@@ -31,6 +31,21 @@ class ProducerTest {
     }
 
     @Test
+    void recordsBecomeABacklogAfterSomeSecondsAndOnlyRecordsCountAsLiveTraffic() {
+        for (int count = 0; count < 50; count++) {
+            cluster.produceBatches(0, 1);
+            cluster.runForMs(100);
+        }
+        cluster.callService("log0", service -> {
+            assertThat(service.isBacklog(INPUT_TOPIC, 0, 0)).isTrue();
+            assertThat(service.isBacklog(INPUT_TOPIC, 0, 35)).isFalse();
+            assertThat(service.getAppendBytesPerSecond()).isBetween(4_000L, 10_000L);
+        });
+        cluster.runForMs(5_000);
+        assertThat(cluster.<Long>awaitResult(callback -> cluster.callService("log0", service -> callback.accept(service.getAppendBytesPerSecond())))).isZero();
+    }
+
+    @Test
     void answersRetryWithOriginalOffsetAfterFailoverAndRestart() {
         cluster.produceBatches(0, 3);
         ProduceResult first = produceBatch(0, 0, 2);

@@ -85,8 +85,7 @@ public final class StoredBatchReader {
     }
 
     /**
-     * The first segment may contribute as little as one batch, so its bytes do not count. The list ends before a gap
-     * with batches of the partition, or holds only that gap.
+     * The list ends before a gap with batches of the partition, or holds only that gap.
      */
     private List<SegmentIndex> selectSegments(BatchQuery query) {
         List<SegmentIndex> segments = index.getSegments();
@@ -110,13 +109,22 @@ public final class StoredBatchReader {
             if (segment.getBatchCount(ordinal) == 0) {
                 continue;
             }
-            byteCount += selected.isEmpty() ? 0 : segment.getByteCount(ordinal);
+            byteCount += selected.isEmpty() ? estimateSelectedBytes(query, segmentIndex) : segment.getByteCount(ordinal);
             selected.add(segment);
             if (byteCount >= query.maxBytes() || selected.size() == MAX_SEGMENTS_PER_READ) {
                 break;
             }
         }
         return selected;
+    }
+
+    /** For the segment in which the query starts. It saves the read of the next segment's run, which may be large. */
+    private long estimateSelectedBytes(BatchQuery query, int segmentIndex) {
+        SegmentIndex segment = index.getSegments().get(segmentIndex);
+        long startOffset = index.getStartBounds(segmentIndex).getEndOffset(query.ordinal());
+        long endOffset = segment.getEndBounds().getEndOffset(query.ordinal());
+        double share = (double) (endOffset - Math.max(startOffset, query.offset())) / (double) (endOffset - startOffset);
+        return query.afterTimestampMs() == Long.MIN_VALUE ? (long) (share * segment.getByteCount(query.ordinal())) : 0;
     }
 
     private static List<StoredBatch> selectBatches(BatchQuery query, List<BatchRun> runs) {

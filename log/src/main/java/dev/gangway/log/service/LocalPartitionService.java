@@ -1,5 +1,6 @@
 package dev.gangway.log.service;
 
+import java.util.Objects;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.replication.Leader;
@@ -178,6 +179,19 @@ final class LocalPartitionService implements PartitionService {
     }
 
     @Override
+    public boolean isBacklog(int topicId, int partition, long offset) {
+        Shard shard = findShard(topicId, partition);
+        Leader leader = shard == null ? null : shard.getServingLeader();
+        RecentAppends appends = shard == null ? null : shard.getRecentAppends();
+        return leader != null && appends != null && appends.isBacklog(findOrdinal(leader, topicId, partition), offset);
+    }
+
+    @Override
+    public long getAppendBytesPerSecond() {
+        return shards.getShards().stream().map(Shard::getRecentAppends).filter(Objects::nonNull).mapToLong(RecentAppends::getBytesPerSecond).sum();
+    }
+
+    @Override
     public void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback) {
         Leader leader = findLeader(topicId, partition);
         if (leader == null) {
@@ -220,9 +234,13 @@ final class LocalPartitionService implements PartitionService {
         return topic != null && topic.kind() != TopicKind.CHANGELOG && topic.hasPartition(partition) ? topic : null;
     }
 
-    private @Nullable Leader findLeader(int topicId, int partition) {
+    private @Nullable Shard findShard(int topicId, int partition) {
         TopicInfo topic = findTopic(topicId, partition);
-        Shard shard = topic == null ? null : shards.findShard(topic.findShardId(partition));
+        return topic == null ? null : shards.findShard(topic.findShardId(partition));
+    }
+
+    private @Nullable Leader findLeader(int topicId, int partition) {
+        Shard shard = findShard(topicId, partition);
         return shard == null ? null : shard.getServingLeader();
     }
 

@@ -44,6 +44,12 @@ public interface PartitionService {
      */
     void readPartition(int topicId, int partition, long offset, int maxBytes, Consumer<ReadResult> callback);
 
+    /** Whether the record at {@code offset} has been visible for some seconds, so that no live consumer waits for it. */
+    boolean isBacklog(int topicId, int partition, long offset);
+
+    /** The recent rate of the input and output shards that this node leads; 0 if they have got no records. */
+    long getAppendBytesPerSecond();
+
     /** Finds the first visible batch with a timestamp of at least {@code timestampMs}. */
     void findOffset(int topicId, int partition, long timestampMs, Consumer<TimestampResult> callback);
 

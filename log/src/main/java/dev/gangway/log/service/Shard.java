@@ -33,6 +33,7 @@ final class Shard {
     private @Nullable Leader electedLeader;
     private @Nullable InputWriter inputWriter;
     private @Nullable JobWriter jobWriter;
+    private @Nullable RecentAppends recentAppends;
 
     /** As of the last tick or commit: the check reads the clock, and a fetch would repeat it for every partition. */
     private boolean leaderResponsive;
@@ -97,6 +98,7 @@ final class Shard {
                             services, elected, topics.get(0), getInfo().id())
                     : null;
             jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
+            recentAppends = elected != null && getInfo().kind() != TopicKind.CHANGELOG ? new RecentAppends(elected.getStore(), services.node().getNanoTime()) : null;
         }
         if (jobWriter != null && jobFence != null && getServingLeader() != null) {
             jobWriter.applyFence(jobFence);
@@ -121,6 +123,9 @@ final class Shard {
         waitingRequests.expireRequests();
         if (inputWriter != null) {
             inputWriter.handleTick();
+        }
+        if (recentAppends != null) {
+            recentAppends.handleTick(services.node().getNanoTime());
         }
         retention.handleTick(getServingLeader());
         updateSpace();
@@ -198,6 +203,12 @@ final class Shard {
     @Nullable
     JobWriter getJobWriter() {
         return jobWriter;
+    }
+
+    /** Null unless this node is the elected leader of a shard that consumers read. */
+    @Nullable
+    RecentAppends getRecentAppends() {
+        return recentAppends;
     }
 
     WaitingRequests getWaitingRequests() {

@@ -42,6 +42,10 @@ final class InMemoryCluster {
     private final List<IntConsumer> shardListeners = new ArrayList<>();
     final List<Runnable> rejoinListeners = new CopyOnWriteArrayList<>();
     volatile boolean failingOver;
+    /** Offsets below it are a backlog. */
+    volatile long backlogEndOffset;
+
+    volatile long appendBytesPerSecond;
     private final List<Boolean> producerCloses = new ArrayList<>();
     private LogTopology topology;
     private long topologyVersion;
@@ -263,6 +267,16 @@ final class InMemoryCluster {
                         .orElse(new TimestampResult(Status.OK, -1, -1));
             }
             callback.accept(result);
+        }
+
+        @Override
+        public boolean isBacklog(int topicId, int partition, long offset) {
+            return offset < backlogEndOffset;
+        }
+
+        @Override
+        public long getAppendBytesPerSecond() {
+            return appendBytesPerSecond;
         }
 
         @Override

@@ -1,5 +1,8 @@
 package dev.gangway.log.kafka;
 
+import org.apache.kafka.common.requests.FetchResponse;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.kafka.topology.ClusterView;
@@ -122,6 +125,45 @@ class WireProtocolTest {
         assertThat(client.takeResponse(ProduceResponseData.class).nodeEndpoints())
                 .isEmpty();
         assertThat(client.takeResponse(FetchResponseData.class).nodeEndpoints()).isEmpty();
+    }
+
+    @Test
+    void backlogIsReadInSmallPacedResponsesOnlyWhileTheNodeHasLiveTraffic() {
+        RawClient liveClient = connectClient();
+        for (int index = 0; index < 160; index++) {
+            liveClient.sendRequest(createProduce(-1, index % 8, 50_000), 8);
+        }
+        waitForResponses(liveClient, 160);
+        cluster.backlogEndOffset = 19;
+        RawClient reader = connectClient();
+        reader.sendRequest(createFetch(), 11);
+        waitForResponses(reader, 1);
+        assertThat(sumRecordBytes(reader.takeResponse(FetchResponseData.class))).isGreaterThan(4 << 20);
+
+        cluster.appendBytesPerSecond = 1;
+        List<RawClient> readers = Stream.generate(this::connectClient).limit(40).toList();
+        readers.forEach(client -> client.sendRequest(createFetch(), 11));
+        FetchRequestData liveFetch = createFetch();
+        liveFetch.topics().get(0).partitions().subList(0, 8).forEach(partition -> partition.setFetchOffset(19));
+        simulator.runFor(Duration.ofMillis(5));
+        liveClient.sendRequest(liveFetch, 11);
+        waitForResponses(liveClient, 161);
+        assertThat(readers.stream().mapToInt(RawClient::getResponseCount).sum()).isLessThan(4);
+
+        Set<Integer> readPartitions = new TreeSet<>();
+        for (RawClient client : readers) {
+            waitForResponses(client, 1);
+            FetchResponseData response = client.takeResponse(FetchResponseData.class);
+            assertThat(sumRecordBytes(response)).isBetween(400 << 10, 512 << 10);
+            response.responses().get(0).partitions().stream()
+                    .filter(partition -> FetchResponse.recordsSize(partition) > 0)
+                    .forEach(partition -> readPartitions.add(partition.partitionIndex()));
+        }
+        assertThat(readPartitions).hasSize(8);
+    }
+
+    private static int sumRecordBytes(FetchResponseData response) {
+        return response.responses().get(0).partitions().stream().mapToInt(FetchResponse::recordsSize).sum();
     }
 
     @Test

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One data loop's requests to the log. It follows shard leaders and repeats a request until it has a final answer, so a
  * log failover is only a delay to its callers. The requests of one shard are sent, and repeated, in submission order.
+ * Changelog reads have connections of their own, so that no input or acknowledgement waits behind their large responses.
  */
 public final class LogClient {
     private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -36,7 +37,7 @@ public final class LogClient {
 
     private final Environment environment;
     private final Map<Integer, ShardQueue> queuesByShardId = new TreeMap<>();
-    private final Map<Address, NodeConnection> connectionsByAddress = new LinkedHashMap<>();
+    private final Map<Route, NodeConnection> connectionsByRoute = new LinkedHashMap<>();
     private final Map<Integer, TopicInfo> topicsById = new HashMap<>();
     private final Map<Integer, LogNodeInfo> leadersByShardId = new HashMap<>();
     private String clusterId = "";
@@ -47,6 +48,8 @@ public final class LogClient {
     public interface Callback {
         void onResponse(LogResponse response, ByteBuf payload);
     }
+
+    private record Route(Address address, boolean readsChangelogs) {}
 
     public LogClient(Environment environment) {
         this.environment = environment;
@@ -125,7 +128,7 @@ public final class LogClient {
 
     /** Called periodically. */
     public void replaceSilentConnections() {
-        for (NodeConnection node : List.copyOf(connectionsByAddress.values())) {
+        for (NodeConnection node : List.copyOf(connectionsByRoute.values())) {
             if (!node.requestsById.isEmpty()
                     && environment.loop().getNanoTime() - node.lastActivityNs > SILENCE_TIMEOUT_NS) {
                 node.connection.close();
@@ -184,9 +187,10 @@ public final class LogClient {
             if (leader == null) {
                 scheduleRetry();
             } else {
-                connectionsByAddress
-                        .computeIfAbsent(leader.address(), address -> new NodeConnection(address, leader.id()))
-                        .sendRequest(request);
+                request.requestId = nextRequestId++;
+                LogRequest message = request.factory.apply(request.requestId);
+                Route route = new Route(leader.address(), message instanceof LogRequest.FetchChangelog);
+                connectionsByRoute.computeIfAbsent(route, key -> new NodeConnection(route, leader.id())).sendRequest(request, message);
             }
         }
 
@@ -200,7 +204,7 @@ public final class LogClient {
         void followLeader() {
             LogNodeInfo leader = leadersByShardId.get(shardId);
             for (Request request : requests) {
-                if (request.node != null && (leader == null || !request.node.address.equals(leader.address()))) {
+                if (request.node != null && (leader == null || !request.node.route.address.equals(leader.address()))) {
                     request.detachFromNode();
                 }
             }
@@ -222,26 +226,25 @@ public final class LogClient {
     }
 
     private final class NodeConnection implements Connection.Listener {
-        final Address address;
+        final Route route;
         final Map<Long, Request> requestsById = new LinkedHashMap<>();
         final Connection connection;
         long lastActivityNs;
 
-        NodeConnection(Address address, String nodeId) {
-            this.address = address;
-            connection = environment.network().connect(address, this);
+        NodeConnection(Route route, String nodeId) {
+            this.route = route;
+            connection = environment.network().connect(route.address, this);
             connection.sendFrame(
                     LogRequest.CODEC.encodeMessage(getAllocator(), new LogRequest.Hello(clusterId, nodeId)));
         }
 
-        void sendRequest(Request request) {
+        void sendRequest(Request request, LogRequest message) {
             if (requestsById.isEmpty()) {
                 lastActivityNs = environment.loop().getNanoTime();
             }
             request.node = this;
-            request.requestId = nextRequestId++;
             requestsById.put(request.requestId, request);
-            ByteBuf header = LogRequest.CODEC.encodeMessage(getAllocator(), request.factory.apply(request.requestId));
+            ByteBuf header = LogRequest.CODEC.encodeMessage(getAllocator(), message);
             connection.sendFrame(header, request.payload.retainedDuplicate());
         }
 
@@ -265,7 +268,7 @@ public final class LogClient {
 
         @Override
         public void onClose() {
-            connectionsByAddress.remove(address);
+            connectionsByRoute.remove(route);
             for (Request request : List.copyOf(requestsById.values())) {
                 request.detachFromNode();
                 request.queue.scheduleRetry();

@@ -19,6 +19,7 @@ public final class FetchHandler {
     private final ClusterViewCache views;
     private final EventLoop loop;
     private final ResponseBudget budget;
+    private final BacklogPacer pacer;
     private final Set<PendingFetch> pendingFetches = new LinkedHashSet<>();
     private final Set<Integer> changedShardIds = new LinkedHashSet<>();
 
@@ -27,15 +28,16 @@ public final class FetchHandler {
         this.views = views;
         this.loop = loop;
         this.budget = budget;
+        pacer = new BacklogPacer(loop, service::getAppendBytesPerSecond);
     }
 
     public void handleFetch(KafkaRequest<FetchRequestData> request) {
-        PendingFetch fetch = new PendingFetch(request, service, views, budget, pendingFetches::remove);
+        PendingFetch fetch = new PendingFetch(request, service, views, budget, pacer, loop, pendingFetches::remove);
         pendingFetches.add(fetch);
         long waitMs = request.getBody().minBytes() <= 0
                 ? 0
                 : Math.min(request.getBody().maxWaitMs(), MAX_WAIT_MS);
-        fetch.start(loop, TimeUnit.MILLISECONDS.toNanos(waitMs));
+        fetch.start(TimeUnit.MILLISECONDS.toNanos(waitMs));
     }
 
     /** The fetches run in a task of their own, so that one response covers all shards of a commit. */

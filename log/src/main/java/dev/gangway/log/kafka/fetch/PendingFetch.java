@@ -1,5 +1,7 @@
 package dev.gangway.log.kafka.fetch;
 
+import java.util.function.IntConsumer;
+import java.util.Collections;
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * One Fetch request. Transitions: WAITING to READING, and READING to WAITING or ANSWERED.
  *
  * <p>A round of reading covers the partitions whose end offset differs from the requested offset. The request is
- * answered after the first round that yields records or an error, or that ends after the wait is over.
+ * answered after the first round that yields records or an error, or that ends after the wait is over. While the
+ * node has live traffic, a round that includes a backlog waits for the {@link BacklogPacer}, and reads only part of it.
  */
 final class PendingFetch {
     /** No further read starts once a response has this size, or its smaller share of the {@link ResponseBudget}. */
@@ -56,11 +59,16 @@ final class PendingFetch {
     private final ClusterViewCache views;
     private final ClusterView view;
     private final ResponseBudget budget;
+    private final BacklogPacer pacer;
+    private final EventLoop loop;
     private final Consumer<PendingFetch> answerListener;
     private final FetchResponseData response = new FetchResponseData();
     private final List<Partition> partitions = new ArrayList<>();
     private final Set<Integer> shardIds = new HashSet<>();
     private final ArrayDeque<Partition> unreadPartitions = new ArrayDeque<>();
+    /** Those of a paced round, which are read after {@link #unreadPartitions}. */
+    private final ArrayDeque<Partition> backlogPartitions = new ArrayDeque<>();
+
     private final int maxResponseBytes;
     private EventLoop.@Nullable Timer timer;
     private State state = State.WAITING;
@@ -69,6 +77,10 @@ final class PendingFetch {
     private boolean startingReads;
     private int runningReadCount;
     private int reservedBytes;
+    private boolean paced;
+    /** What the round's backlog reads have returned, plus what the running ones may return. */
+    private int backlogBytes;
+
     private int bytesPerRead;
     private int recordBytes;
     private int referencedBytes;
@@ -78,12 +90,16 @@ final class PendingFetch {
             PartitionService service,
             ClusterViewCache views,
             ResponseBudget budget,
+            BacklogPacer pacer,
+            EventLoop loop,
             Consumer<PendingFetch> answerListener) {
         this.request = request;
         this.service = service;
         this.views = views;
         view = views.getView();
         this.budget = budget;
+        this.pacer = pacer;
+        this.loop = loop;
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
@@ -93,7 +109,7 @@ final class PendingFetch {
         return view;
     }
 
-    void start(EventLoop loop, long waitNs) {
+    void start(long waitNs) {
         answerDue |= waitNs <= 0;
         startRound();
         if (state != State.ANSWERED) {
@@ -147,26 +163,39 @@ final class PendingFetch {
     private void startRound() {
         state = State.READING;
         changedWhileReading = false;
+        List<Partition> backlog = new ArrayList<>();
         for (Partition partition : partitions) {
             OffsetRange range = service.getOffsetRange(partition.topicId, partition.requested.partition());
             applyStatus(partition, range.status());
             if (range.status() == Status.OK) {
                 setRange(partition.result, range);
                 // Only the service can tell whether an offset after the end is out of range or not yet visible.
-                if (partition.requested.fetchOffset() != range.endOffset()) {
-                    unreadPartitions.add(partition);
+                long offset = partition.requested.fetchOffset();
+                if (offset != range.endOffset()) {
+                    (service.isBacklog(partition.topicId, partition.requested.partition(), offset) ? backlog : unreadPartitions).add(partition);
                 }
             }
         }
-        if (unreadPartitions.isEmpty()) {
+        paced = !backlog.isEmpty() && service.getAppendBytesPerSecond() > 0;
+        if (paced) {
+            // A client that always lists its partitions in the same order must progress in all of them.
+            Collections.rotate(backlog, loop.getRandom().nextInt(backlog.size()));
+            backlogPartitions.addAll(backlog);
+            pacer.submitRead(this::reserveBytes);
+        } else if (unreadPartitions.isEmpty() && backlog.isEmpty()) {
             finishRound();
         } else {
-            budget.reserveBytes(Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES), byteCount -> {
-                reservedBytes = byteCount;
-                bytesPerRead = Math.max(MIN_READ_BYTES, byteCount / unreadPartitions.size());
-                startReads();
-            });
+            unreadPartitions.addAll(backlog);
+            reserveBytes();
         }
+    }
+
+    private void reserveBytes() {
+        budget.reserveBytes(Math.min(maxResponseBytes, TARGET_RESPONSE_BYTES), byteCount -> {
+            reservedBytes = byteCount;
+            bytesPerRead = Math.max(MIN_READ_BYTES, byteCount / (unreadPartitions.size() + backlogPartitions.size()));
+            startReads();
+        });
     }
 
     /** A read may complete inside the call, so this method guards against recursion. */
@@ -175,26 +204,37 @@ final class PendingFetch {
             return;
         }
         startingReads = true;
-        while (!unreadPartitions.isEmpty() && runningReadCount < MAX_CONCURRENT_READS && recordBytes < reservedBytes) {
-            Partition partition = unreadPartitions.remove();
-            FetchPartition requested = partition.requested;
-            int maxBytes = Math.min(Math.min(requested.partitionMaxBytes(), bytesPerRead), maxResponseBytes);
-            runningReadCount++;
-            service.readPartition(
-                    partition.topicId,
-                    requested.partition(),
-                    requested.fetchOffset(),
-                    Math.max(1, maxBytes),
-                    result -> {
-                        runningReadCount--;
-                        addRecords(partition, result);
-                        startReads();
-                    });
+        while (runningReadCount < MAX_CONCURRENT_READS && recordBytes < reservedBytes) {
+            if (!unreadPartitions.isEmpty()) {
+                readPartition(unreadPartitions.remove(), bytesPerRead, byteCount -> {});
+            } else if (!backlogPartitions.isEmpty() && BacklogPacer.READ_BYTES - backlogBytes >= MIN_READ_BYTES) {
+                int maxBytes = Math.min(bytesPerRead, BacklogPacer.READ_BYTES - backlogBytes);
+                backlogBytes += maxBytes;
+                readPartition(backlogPartitions.remove(), maxBytes, byteCount -> backlogBytes += byteCount - maxBytes);
+            } else {
+                break;
+            }
         }
         startingReads = false;
         if (runningReadCount == 0) {
             finishRound();
         }
+    }
+
+    private void readPartition(Partition partition, int maxBytes, IntConsumer sizeListener) {
+        FetchPartition requested = partition.requested;
+        runningReadCount++;
+        service.readPartition(
+                partition.topicId,
+                requested.partition(),
+                requested.fetchOffset(),
+                Math.max(1, Math.min(Math.min(requested.partitionMaxBytes(), maxBytes), maxResponseBytes)),
+                result -> {
+                    runningReadCount--;
+                    sizeListener.accept(result.batches().readableBytes());
+                    addRecords(partition, result);
+                    startReads();
+                });
     }
 
     private void addRecords(Partition partition, ReadResult result) {
@@ -220,6 +260,11 @@ final class PendingFetch {
     private void finishRound() {
         budget.releaseBytes(reservedBytes);
         reservedBytes = 0;
+        if (paced) {
+            pacer.finishRead(backlogBytes);
+            backlogBytes = 0;
+            backlogPartitions.clear();
+        }
         if (answerDue) {
             state = State.ANSWERED;
             if (timer != null) {
