@@ -8,8 +8,6 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,23 +49,21 @@ class SlowNodeTest {
     }
 
     @Test
-    void fewDisplacedShardsReturnOnlyIfTheirLeaderLags() {
+    void displacedShardsReturnSoonOnlyIfTheyAreMany() {
         SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 18);
         cluster.callAdmin(
                 admin -> admin.createTopic(new AdminRequest.CreateTopic("create-wide", "wide", 72, null, null, null)));
         cluster.submitJob("job", 3);
         cluster.runForMs(5_000);
         cluster.changeNode("log-1", AdminService::drainNode);
-        waitUntilLeadersLeave(cluster, "log-1", 2);
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() == 0, 2);
         cluster.changeNode("log-1", AdminService::undrainNode);
         cluster.runForMs(60_000);
         assertThat(cluster.getNode("log-1").ledShardCount()).isZero();
 
-        String busiestId = Collections.max(
-                cluster.logNodes.keySet(),
-                Comparator.comparing(id -> cluster.getNode(id).ledShardCount()));
-        cluster.logNodes.get(busiestId).stalledMs = 15;
-        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() > 0, 20);
+        List<String> otherIds = List.of("log-4", "log-7", "log-10");
+        otherIds.forEach(id -> cluster.changeNode(id, AdminService::drainNode));
+        cluster.waitUntil(() -> cluster.getNode("log-1").ledShardCount() > 0, 12);
     }
 
     @Test

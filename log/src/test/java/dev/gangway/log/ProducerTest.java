@@ -42,7 +42,9 @@ class ProducerTest {
             assertThat(service.getAppendBytesPerSecond()).isBetween(4_000L, 10_000L);
         });
         cluster.runForMs(5_000);
-        assertThat(cluster.<Long>awaitResult(callback -> cluster.callService("log0", service -> callback.accept(service.getAppendBytesPerSecond())))).isZero();
+        assertThat(cluster.<Long>awaitResult(callback ->
+                        cluster.callService("log0", service -> callback.accept(service.getAppendBytesPerSecond()))))
+                .isZero();
     }
 
     @Test

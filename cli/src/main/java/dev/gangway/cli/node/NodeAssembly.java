@@ -43,7 +43,7 @@ public final class NodeAssembly {
     /** The libraries, the young generation and the buffers of one batch need this much, however small the heap is. */
     private static final long MIN_HEAP_RESERVE_BYTES = 48 << 20;
 
-    private static final int MAX_LOG_IO_THREADS = 4;
+    private static final int MAX_LOG_TLS_THREADS = 4;
 
     /**
      * About two seconds of a node's share of 2M events/s. A reader that is further behind needs a system call per
@@ -111,7 +111,9 @@ public final class NodeAssembly {
     }
 
     private void startLogNode() throws IOException {
-        int ioThreadCount = Math.min(Runtime.getRuntime().availableProcessors() / 2, MAX_LOG_IO_THREADS);
+        // One thread moves more plain bytes than the event loop handles, and each further one adds wake-ups.
+        int ioThreadCount =
+                Math.min(Runtime.getRuntime().availableProcessors() / 2, credentials == null ? 1 : MAX_LOG_TLS_THREADS);
         Environment environment = createEnvironment("log", ioThreadCount);
         var logConfig = new LogNodeConfig(
                         config.id(),

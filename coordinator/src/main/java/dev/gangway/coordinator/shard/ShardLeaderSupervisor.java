@@ -223,16 +223,11 @@ public final class ShardLeaderSupervisor {
                     && !membership.getSlowNodes().isLagging(preferred)
                     && preferred.getHeartbeat().unreachablePeers().stream().noneMatch(shard.replicas()::contains)
                     && clock.getTimeMs() - trackShard(shard).stableSinceMs
-                            >= (balanced && !hasLaggingLeader(shard) ? BALANCED_STABLE_PERIOD_MS : STABLE_PERIOD_MS)) {
+                            >= (balanced ? BALANCED_STABLE_PERIOD_MS : STABLE_PERIOD_MS)) {
                 changes.add(new Change.PutShard(appointLeader(shard, preferred)));
             }
         }
         store.proposeChanges(changes);
-    }
-
-    private boolean hasLaggingLeader(ShardInfo shard) {
-        LogSession leader = membership.findLiveLogNode(shard.leader());
-        return leader != null && membership.getSlowNodes().isLagging(leader);
     }
 
     private ShardInfo appointLeader(ShardInfo shard, LogSession leader) {

@@ -109,7 +109,8 @@ public final class StoredBatchReader {
             if (segment.getBatchCount(ordinal) == 0) {
                 continue;
             }
-            byteCount += selected.isEmpty() ? estimateSelectedBytes(query, segmentIndex) : segment.getByteCount(ordinal);
+            byteCount +=
+                    selected.isEmpty() ? estimateSelectedBytes(query, segmentIndex) : segment.getByteCount(ordinal);
             selected.add(segment);
             if (byteCount >= query.maxBytes() || selected.size() == MAX_SEGMENTS_PER_READ) {
                 break;
@@ -123,7 +124,8 @@ public final class StoredBatchReader {
         SegmentIndex segment = index.getSegments().get(segmentIndex);
         long startOffset = index.getStartBounds(segmentIndex).getEndOffset(query.ordinal());
         long endOffset = segment.getEndBounds().getEndOffset(query.ordinal());
-        double share = (double) (endOffset - Math.max(startOffset, query.offset())) / (double) (endOffset - startOffset);
+        double share =
+                (double) (endOffset - Math.max(startOffset, query.offset())) / (double) (endOffset - startOffset);
         return query.afterTimestampMs() == Long.MIN_VALUE ? (long) (share * segment.getByteCount(query.ordinal())) : 0;
     }
 

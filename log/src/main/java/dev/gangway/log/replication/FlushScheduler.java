@@ -1,5 +1,6 @@
 package dev.gangway.log.replication;
 
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class FlushScheduler {
     private static final long INTERVAL_PER_ENTRY_NS = 2_000_000;
     private static final long MAX_INTERVAL_NS = 8_000_000;
+    /** No row waits for a changelog. */
+    private static final long MAX_CHANGELOG_INTERVAL_NS = 32_000_000;
 
     private final EventLoop loop;
+    private final long maxIntervalNs;
     private final Runnable flush;
     private EventLoop.@Nullable Timer timer;
     private boolean taskSubmitted;
@@ -20,7 +24,8 @@ final class FlushScheduler {
     private int deferrableEntryCount;
     private long nextFlushNs;
 
-    FlushScheduler(EventLoop loop, Runnable flush) {
+    FlushScheduler(EventLoop loop, TopicKind kind, Runnable flush) {
+        maxIntervalNs = kind == TopicKind.CHANGELOG ? MAX_CHANGELOG_INTERVAL_NS : MAX_INTERVAL_NS;
         this.loop = loop;
         this.flush = flush;
         nextFlushNs = loop.getNanoTime();
@@ -62,7 +67,7 @@ final class FlushScheduler {
 
         timer = null;
         taskSubmitted = false;
-        nextFlushNs = loop.getNanoTime() + Math.min(MAX_INTERVAL_NS, deferrableEntryCount * INTERVAL_PER_ENTRY_NS);
+        nextFlushNs = loop.getNanoTime() + Math.min(maxIntervalNs, deferrableEntryCount * INTERVAL_PER_ENTRY_NS);
         deferrableEntryCount = 0;
         flush.run();
     }

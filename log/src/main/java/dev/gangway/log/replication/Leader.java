@@ -75,7 +75,7 @@ public final class Leader {
         this.store = store;
         this.term = term;
         createdNs = node.getNanoTime();
-        flushes = new FlushScheduler(node.getLoop(), this::flushEntries);
+        flushes = new FlushScheduler(node.getLoop(), replica.getShard().kind(), this::flushEntries);
         ownLag = new LagTracker(createdNs);
         applyReplicaSet();
     }
@@ -241,7 +241,9 @@ public final class Leader {
         }
         Entries.sealEntry(entry, store.getLog().getEndPosition(), term, clockMs);
         store.appendEntry(entry);
-        flushes.scheduleFlush(flushPolicy);
+        long unflushedBytes = store.getLog().getEndPosition() - store.getLog().getFlushedPosition();
+        // A full chunk gains nothing from waiting, and a backlog's writers wait for its commit.
+        flushes.scheduleFlush(unflushedBytes >= FollowerLink.CHUNK_BYTES ? FlushPolicy.IMMEDIATE : flushPolicy);
         return store.getLog().getEndPosition();
     }
 

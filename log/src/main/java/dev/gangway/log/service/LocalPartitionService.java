@@ -1,6 +1,5 @@
 package dev.gangway.log.service;
 
-import java.util.Objects;
 import dev.gangway.log.partition.BatchQuery;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.replication.Leader;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -188,7 +188,11 @@ final class LocalPartitionService implements PartitionService {
 
     @Override
     public long getAppendBytesPerSecond() {
-        return shards.getShards().stream().map(Shard::getRecentAppends).filter(Objects::nonNull).mapToLong(RecentAppends::getBytesPerSecond).sum();
+        return shards.getShards().stream()
+                .map(Shard::getRecentAppends)
+                .filter(Objects::nonNull)
+                .mapToLong(RecentAppends::getBytesPerSecond)
+                .sum();
     }
 
     @Override

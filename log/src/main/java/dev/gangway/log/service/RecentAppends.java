@@ -40,6 +40,9 @@ final class RecentAppends {
     }
 
     private Sample createSample(long nowNs) {
-        return new Sample(nowNs, store.getCommitPosition(), store.getIndex().getOpenSegment().getEndBounds().copyBounds());
+        return new Sample(
+                nowNs,
+                store.getCommitPosition(),
+                store.getIndex().getOpenSegment().getEndBounds().copyBounds());
     }
 }

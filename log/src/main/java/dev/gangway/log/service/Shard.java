@@ -98,7 +98,9 @@ final class Shard {
                             services, elected, topics.get(0), getInfo().id())
                     : null;
             jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
-            recentAppends = elected != null && getInfo().kind() != TopicKind.CHANGELOG ? new RecentAppends(elected.getStore(), services.node().getNanoTime()) : null;
+            recentAppends = elected != null && getInfo().kind() != TopicKind.CHANGELOG
+                    ? new RecentAppends(elected.getStore(), services.node().getNanoTime())
+                    : null;
         }
         if (jobWriter != null && jobFence != null && getServingLeader() != null) {
             jobWriter.applyFence(jobFence);

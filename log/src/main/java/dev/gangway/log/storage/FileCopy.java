@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes content to a new file, plain or as a {@link PackedFile}, one chunk at a time, and syncs it. */
 final class FileCopy {
+    /** A larger writeback would delay the syncs of live entries. */
+    private static final int MAX_UNSYNCED_BYTES = 2 << 20;
+
     private final Disk disk;
     private final String path;
     private final long contentBytes;
@@ -17,6 +20,7 @@ final class FileCopy {
     private final ByteBuf table = Unpooled.buffer();
     private long readBytes;
     private long storedBytes;
+    private long syncedBytes;
 
     /** Without a {@code label} the file is plain. */
     FileCopy(Disk disk, String path, long contentBytes, @Nullable Long label, PackedFileDisk.ContentSource source) {
@@ -59,7 +63,12 @@ final class FileCopy {
         ByteBuf stored = label == null ? content : compressChunk(content);
         long offset = storedBytes;
         storedBytes += stored.readableBytes();
-        disk.writeFile(path, offset, stored, continueWith(this::copyChunk));
+        if (storedBytes - syncedBytes >= MAX_UNSYNCED_BYTES) {
+            syncedBytes = storedBytes;
+            disk.writeDurably(path, offset, stored, continueWith(this::copyChunk));
+        } else {
+            disk.writeFile(path, offset, stored, continueWith(this::copyChunk));
+        }
     }
 
     private ByteBuf compressChunk(ByteBuf content) {

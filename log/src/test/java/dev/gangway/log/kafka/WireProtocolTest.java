@@ -1,8 +1,5 @@
 package dev.gangway.log.kafka;
 
-import org.apache.kafka.common.requests.FetchResponse;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.kafka.topology.ClusterView;
@@ -17,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -57,6 +56,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,7 +163,9 @@ class WireProtocolTest {
     }
 
     private static int sumRecordBytes(FetchResponseData response) {
-        return response.responses().get(0).partitions().stream().mapToInt(FetchResponse::recordsSize).sum();
+        return response.responses().get(0).partitions().stream()
+                .mapToInt(FetchResponse::recordsSize)
+                .sum();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.gangway.log.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.simulatedruntime.Simulator;
 import java.time.Duration;
@@ -16,11 +17,24 @@ class FlushSchedulerTest {
             simulator.addHost("log").start().createEnvironment().loop();
     private final long startNs = loop.getNanoTime();
     private final List<Long> flushTimesMs = new ArrayList<>();
-    private final FlushScheduler scheduler =
-            new FlushScheduler(loop, () -> flushTimesMs.add(Math.round((loop.getNanoTime() - startNs) / 1e6)));
+    private final FlushScheduler scheduler = createScheduler(TopicKind.INPUT);
+
+    private FlushScheduler createScheduler(TopicKind kind) {
+        return new FlushScheduler(loop, kind, () -> flushTimesMs.add(Math.round((loop.getNanoTime() - startNs) / 1e6)));
+    }
 
     private void scheduleAt(long timeUs, Runnable action) {
         loop.scheduleTask(TimeUnit.MICROSECONDS.toNanos(timeUs), action);
+    }
+
+    @Test
+    void flushesBusyChangelogLessOften() {
+        FlushScheduler changelogScheduler = createScheduler(TopicKind.CHANGELOG);
+        for (long timeUs = 0; timeUs < 70_000; timeUs += 300) {
+            scheduleAt(timeUs, () -> changelogScheduler.scheduleFlush(FlushPolicy.AFTER_INTERVAL));
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(flushTimesMs).containsExactly(0L, 2L, 14L, 46L, 78L);
     }
 
     @Test

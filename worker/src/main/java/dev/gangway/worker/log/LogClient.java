@@ -190,7 +190,9 @@ public final class LogClient {
                 request.requestId = nextRequestId++;
                 LogRequest message = request.factory.apply(request.requestId);
                 Route route = new Route(leader.address(), message instanceof LogRequest.FetchChangelog);
-                connectionsByRoute.computeIfAbsent(route, key -> new NodeConnection(route, leader.id())).sendRequest(request, message);
+                connectionsByRoute
+                        .computeIfAbsent(route, key -> new NodeConnection(route, leader.id()))
+                        .sendRequest(request, message);
             }
         }
 

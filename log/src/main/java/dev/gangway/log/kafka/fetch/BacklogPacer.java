@@ -56,6 +56,8 @@ final class BacklogPacer {
     }
 
     private long computeDurationNs(long byteCount) {
-        return byteCount * TimeUnit.SECONDS.toNanos(1) / (BASE_BYTES_PER_SECOND + APPEND_FACTOR * appendBytesPerSecond.getAsLong());
+        return byteCount
+                * TimeUnit.SECONDS.toNanos(1)
+                / (BASE_BYTES_PER_SECOND + APPEND_FACTOR * appendBytesPerSecond.getAsLong());
     }
 }

@@ -1,7 +1,5 @@
 package dev.gangway.log.kafka.fetch;
 
-import java.util.function.IntConsumer;
-import java.util.Collections;
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
@@ -17,10 +15,12 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -172,7 +172,10 @@ final class PendingFetch {
                 // Only the service can tell whether an offset after the end is out of range or not yet visible.
                 long offset = partition.requested.fetchOffset();
                 if (offset != range.endOffset()) {
-                    (service.isBacklog(partition.topicId, partition.requested.partition(), offset) ? backlog : unreadPartitions).add(partition);
+                    (service.isBacklog(partition.topicId, partition.requested.partition(), offset)
+                                    ? backlog
+                                    : unreadPartitions)
+                            .add(partition);
                 }
             }
         }
