@@ -35,7 +35,7 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
         return ids.getIdCount();
     }
 
-    /** Only stores the ids. The first barrier indexes those that {@link #followAsCopy} has not. */
+    /** Only stores the ids. {@link #completeIndex} or the first barrier indexes those that {@link #followAsCopy} has not. */
     @Override
     public void applyChangelog(byte[] batch, int offset, int length) {
         ChangelogReader entry = READER.get();
@@ -53,6 +53,11 @@ public final class DeduplicateKeyGroup implements KeyGroupState {
     @Override
     public void followAsCopy(long watermark, int maxWork) {
         ids.extendIndex(maxWork / WORK_PER_ID);
+    }
+
+    @Override
+    public void completeIndex() {
+        ids.completeIndex();
     }
 
     @Override

@@ -21,6 +21,9 @@ public interface KeyGroupState {
      */
     void followAsCopy(long watermark, int maxWork);
 
+    /** Builds now what the first barrier would otherwise build from the stored entries. */
+    default void completeIndex() {}
+
     /** The size of stored entries that one thread indexes or counts in about 300 ms. See journal/standby-state.md. */
     long getMaxPromotedBytes();
 

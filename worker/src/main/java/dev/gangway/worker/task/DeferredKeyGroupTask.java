@@ -63,7 +63,7 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
     private long grantedWork;
 
     /** The state has no row to write up to this watermark. */
-    private long finishedWatermark;
+    private long finishedWatermark = Watermarks.MIN;
 
     DeferredKeyGroupTask(
             TaskContext context,
@@ -99,7 +99,6 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                 placement.changelogTopicId(), keyGroup, ChangelogBatches::cutRange, base.watermark(), Watermarks.MIN);
         rows = appender.createWriter(
                 placement.outputTopicId(), keyGroup, stage.getRowCutter(), committedPosition, Watermarks.MIN);
-        finishedWatermark = Math.min(committedPosition, replica.getAppliedThrough());
         queueStart = base.watermark();
         inputWatermark = base.watermark();
     }

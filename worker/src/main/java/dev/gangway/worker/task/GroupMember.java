@@ -111,11 +111,18 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         registration = services.scheduler().registerMember(this);
     }
 
+    /** Begins while the other workers prepare. It reads only what is committed, and sends no row before {@link #start}. */
+    public void startRestore() {
+        stages.startRestore();
+        schedulePoll();
+    }
+
     public void start() {
         if (state == State.PREPARED) {
             state = State.RUNNING;
             stages.start();
             source.start();
+            appender.flushRanges();
             schedulePoll();
         }
     }
@@ -299,14 +306,13 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     @Override
     public boolean runQuantum(long quantumNs) {
-        if (state != State.RUNNING) {
-            return false;
+        if (state == State.RUNNING) {
+            source.resumeInput();
         }
-        source.resumeInput();
         long startNs = services.loop().getNanoTime();
         long nowNs = startNs;
         try {
-            while (nowNs - startNs < quantumNs && state == State.RUNNING) {
+            while (nowNs - startNs < quantumNs && state != State.CLOSED) {
                 // A barrier, and so the whole group, may be waiting for the input.
                 boolean decoded = source.decodeSlice();
                 if (!decoded && !runOperatorSlice()) {
@@ -325,10 +331,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
     /** Returns false when idle. */
     private boolean runOperatorSlice() {
         PlanTasks.Progress progress = stages.runSlice();
-        if (progress == PlanTasks.Progress.ROWS) {
+        if (state == State.RUNNING && progress == PlanTasks.Progress.ROWS) {
             appender.flushRanges();
             timeDurableRows();
-        } else if (progress == PlanTasks.Progress.PARTIAL) {
+        } else if (state == State.RUNNING && progress == PlanTasks.Progress.PARTIAL) {
             appender.flushFullRequests();
         }
         return progress != PlanTasks.Progress.NONE;

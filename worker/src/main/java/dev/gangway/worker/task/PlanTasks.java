@@ -14,6 +14,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.worker.state.ChangelogFetcher;
 import dev.gangway.worker.state.KeyGroupId;
 import dev.gangway.worker.state.KeyGroupReplica;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ final class PlanTasks {
     private final List<KeyGroupReplica> directReplicas = new ArrayList<>();
 
     private final List<DeferredKeyGroupTask> deferredTasks = new ArrayList<>();
+    /** The replicas whose stored entries are indexed before the next barrier. */
+    private final ArrayDeque<KeyGroupReplica> unindexedReplicas = new ArrayDeque<>();
+
     private int restoringCount;
     private int backgroundIndex;
     private long longestPassNs;
@@ -128,7 +132,6 @@ final class PlanTasks {
         return new DirectKeyGroupTask(context, stage, keyGroup, processor, replica);
     }
 
-    /** Restores what the replicas lack that operators read. Barriers wait for it. */
     void start() {
         for (int round = 0; hasNextRound(round); round++) {
             // A member without key groups in a round sends no record into the next, so one barrier replaces all.
@@ -136,11 +139,16 @@ final class PlanTasks {
                 context.getShuffle().sendBarrier(round + 1, Watermarks.MAX);
             }
         }
+    }
+
+    /** Restores what the replicas lack that operators read. Barriers wait for it. */
+    void startRestore() {
         for (KeyGroupReplica replica : directReplicas) {
             if (replica.getAppliedThrough() < context.getDeployment().base().watermark()) {
                 restoringCount++;
                 restoreReplica(replica);
             }
+            unindexedReplicas.add(replica);
         }
     }
 
@@ -167,15 +175,17 @@ final class PlanTasks {
 
     /** The oldest barrier comes first, with its rows. Lagging key groups also get the time that remains. */
     Progress runSlice() {
-        // The whole group waits for a restore, so it has the loop to itself.
-        if (isRestoring() || !context.getAppender().isWritable()) {
+        if (!unindexedReplicas.isEmpty()) {
+            unindexedReplicas.remove().getState().completeIndex();
+            return Progress.PARTIAL;
+        } else if (!context.getAppender().isWritable()) {
             return Progress.NONE;
         }
         if (unfinishedTask != null && unfinishedTask.continueBarrier()) {
             return Progress.PARTIAL;
         }
         unfinishedTask = null;
-        for (int round = rounds.size() - 1; round >= 0; round--) {
+        for (int round = rounds.size() - 1; round >= 0 && !isRestoring(); round--) {
             if (rounds.get(round).pass.hasWork()
                     && (!hasNextRound(round) || context.getShuffle().isWritable(round + 1))) {
                 return advanceRound(round);
@@ -301,6 +311,7 @@ final class PlanTasks {
                 case PARTIAL -> {}
                 case COMPLETE -> {
                     replica.markApplied(watermark);
+                    unindexedReplicas.add(replica);
                     if (--restoringCount == 0) {
                         context.reportRestored();
                     }
