@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CoordinatorMessage {
     MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.PREPARE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE),
+            List.of(ControlFormats.PREPARE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE, PrepareFormat.FORMAT),
             List.of(
                     NotLeader.class,
                     Topology.class,
                     LogAssignment.class,
-                    Prepare.class,
                     Start.class,
                     Abort.class,
                     Preload.class,

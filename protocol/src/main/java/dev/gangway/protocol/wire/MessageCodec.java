@@ -96,7 +96,8 @@ public final class MessageCodec<M> {
         }
     }
 
-    private static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
+    /** Also for a field of a message with a binary format. */
+    public static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
         ObjectWriter writer = MAPPER.writerFor(type);
         ObjectReader reader = MAPPER.readerFor(type);
         return new BinaryFormat<>(

@@ -1,5 +1,8 @@
 package dev.gangway.protocol.wire;
 
+import dev.gangway.runtime.Address;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.cluster.Deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -58,6 +61,7 @@ final class MessageCodecTest {
                 arguments(LogResponse.CODEC, new LogResponse.Changelog(1, true)),
                 arguments(LogResponse.CODEC, new LogResponse.Failure(1, LogResponse.Code.FENCED, "x".repeat(1000))),
                 arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.PrepareEpoch(1, 2, 3, 4, 5, true)),
+                arguments(CoordinatorMessage.CODEC, new CoordinatorMessage.Prepare(createDeployment())),
                 arguments(
                         NodeMessage.CODEC,
                         new NodeMessage.EpochPrepared(
@@ -73,6 +77,31 @@ final class MessageCodecTest {
                                 new RecordCounts(14, 15, 16, 17, 18, 19),
                                 20,
                                 new BarrierTrace(21, new int[] {11, 12}))));
+    }
+
+    private static Deployment createDeployment() {
+        JobSpec.Source source =
+                new JobSpec.Source("events", JobSpec.Format.JSON, null, "time", 1, 2, 3, 4, JobSpec.Mode.LIVE, 5);
+        return new Deployment(
+                1,
+                2,
+                new JobSpec("job", 1, 1, 1, source, new JobSpec.Deduplicate("id", 6, null), List.of(), "exceptions"),
+                List.of(new Deployment.Member("worker", 3, new Address("host", 4), 5)),
+                6,
+                7,
+                new int[] {8},
+                new int[] {9},
+                List.of(new Deployment.Stage(10, 11, 12, 13, new int[] {14}, new int[] {15})),
+                16,
+                17,
+                18,
+                new Deployment.Bounds(19, 20, 21, true),
+                new Deployment.CommittedEpoch(
+                        22,
+                        23,
+                        24,
+                        List.of(new SourceCheckpoint(25, 26, new byte[] {27})),
+                        List.of(new EmitPosition(28, 29, 30))));
     }
 
     @ParameterizedTest
