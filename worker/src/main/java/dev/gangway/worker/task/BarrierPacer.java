@@ -59,6 +59,14 @@ final class BarrierPacer {
         histogram.advanceJobWatermark(sentWatermark);
     }
 
+    /**
+     * Bounds both the read-ahead and the barriers in flight. An attempt's first barriers would otherwise queue in the
+     * relays behind the other members' backlog. It grows by what the job's watermark has released.
+     */
+    static long computeStartWindowBytes(InputHistogram histogram, long barrierBytes) {
+        return barrierBytes / 4 + histogram.getReleasedBytes();
+    }
+
     /** Returns whether {@link #getSentWatermark} has advanced. Every record below {@code inputWatermark} is pushed. */
     boolean takeBarrier(long inputWatermark) {
         if (!startCommitted
@@ -66,10 +74,11 @@ final class BarrierPacer {
                 || histogram.getReleasedBytes() - committedBytes > maxLeadBytes) {
             return false;
         }
-        long limit = Math.min(endWatermark, histogram.findLimit(barrierBytes));
+        long maxBytes = Math.min(barrierBytes, computeStartWindowBytes(histogram, barrierBytes));
+        long limit = Math.min(endWatermark, histogram.findLimit(maxBytes));
         long watermark = inputWatermark >= limit ? limit : Watermarks.roundDown(inputWatermark, getIntervalMs());
         // Without the second condition, each small advance of the job's watermark would cause an equally small barrier.
-        if (watermark <= sentWatermark || histogram.sumBytesBefore(sentWatermark, barrierBytes) > barrierBytes / 2) {
+        if (watermark <= sentWatermark || histogram.sumBytesBefore(sentWatermark, maxBytes) > maxBytes / 2) {
             return false;
         }
         sentWatermark = watermark;

@@ -37,7 +37,9 @@ final class SourcePacer {
 
     /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */
     FetchPlan planFetch(Collection<InputPartition> candidates) {
-        long readAheadLimit = histogram.findLimit(READ_AHEAD_EPOCHS * epochBytes);
+        long readAheadBytes = Math.min(READ_AHEAD_EPOCHS * epochBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
+        long readAheadLimit = histogram.findLimit(readAheadBytes);
+        long fetchBytes = Math.min(readAheadBytes, epochBytes / 2);
         long scanWatermark = Watermarks.MAX;
         long unscannedCount = 0;
         for (InputPartition partition : partitions) {
@@ -57,14 +59,14 @@ final class SourcePacer {
             if (reader.getScanWatermark() < readAheadLimit) {
                 double share =
                         Math.max(1.0 / partitions.size(), partition.getUnscannedCount() / (unscannedCount + 1.0));
-                long maxBytes = (long) (share * epochBytes / 2 / reader.getCompressionRatio());
+                long maxBytes = (long) (share * fetchBytes / reader.getCompressionRatio());
                 cursors.add(reader);
                 positions.add(createPosition(reader, Math.max(MIN_FETCH_BYTES, maxBytes)));
                 hasBacklog |= partition.getUnscannedCount() > 0;
             }
         }
         for (RangeReader reader : rangeReaders) {
-            long maxBytes = Math.max(MIN_FETCH_BYTES, epochBytes / 2 / rangeReaders.size());
+            long maxBytes = Math.max(MIN_FETCH_BYTES, fetchBytes / rangeReaders.size());
             cursors.add(reader);
             positions.add(createPosition(reader, Math.min(maxBytes, reader.getRemainingBytes())));
         }
