@@ -98,15 +98,15 @@ final class JobWriter {
         }
     }
 
-    /** Throws unless each range advances another partition, and {@code payload} is exactly their intact batches. */
+    /** Throws unless each range advances or queries another partition, and {@code payload} is exactly their intact batches. */
     static void validatePayload(List<LogRequest.Range> ranges, ByteBuf payload) {
         LongObjectHashMap<LogRequest.Range> rangesByKey = new LongObjectHashMap<>(2 * ranges.size());
         long bodyBytes = Integer.BYTES + (long) ranges.size() * JobProgress.RANGE_BYTES + payload.readableBytes();
         int index = payload.readerIndex();
         for (LogRequest.Range range : ranges) {
-            if (range.byteCount() <= 0
+            if (range.byteCount() < 0
                     || range.byteCount() > payload.writerIndex() - index
-                    || !range.start().isBefore(range.end())
+                    || range.start().isBefore(range.end()) == (range.byteCount() == 0)
                     || rangesByKey.put(PartitionTable.toKey(range.topicId(), range.partition()), range) != null) {
                 throw new MalformedFrameException("append has an empty, truncated or repeated range=" + range);
             }

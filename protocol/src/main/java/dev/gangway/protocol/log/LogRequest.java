@@ -37,7 +37,7 @@ public sealed interface LogRequest {
     record Append(long requestId, int shardId, long fence, List<Range> ranges) implements LogRequest {}
 
     /**
-     * The rows of one partition from {@code start} up to {@code end}; at least one. The writer knows that the log lacks
+     * The rows of one partition from {@code start} up to {@code end}; at least one, except in a query. The writer knows that the log lacks
      * no row between {@code previousEnd} and {@code start}, so an idle partition needs no append to advance.
      */
     record Range(
@@ -47,9 +47,14 @@ public sealed interface LogRequest {
             OutputPosition start,
             OutputPosition end,
             int byteCount) {
+        /** A range without rows. It is always refused, so its answer names the partition's position. */
+        public static Range createQuery(int topicId, int partition) {
+            return new Range(topicId, partition, OutputPosition.MIN, OutputPosition.MIN, OutputPosition.MIN, 0);
+        }
+
         /** An earlier position would leave a gap, and a later one would repeat rows. */
         public boolean continuesAt(OutputPosition position) {
-            return !position.isBefore(previousEnd) && !start.isBefore(position);
+            return byteCount > 0 && !position.isBefore(previousEnd) && !start.isBefore(position);
         }
     }
 

@@ -82,10 +82,29 @@ public final class OutputAppender {
         ShardAppender shard = shardsById.computeIfAbsent(
                 topic == null ? -1 : topic.findShardId(partition),
                 shardId -> new ShardAppender(shardId, topic != null && topic.kind() == TopicKind.CHANGELOG));
+        PartitionWriter writer =
+                new PartitionWriter(shard, topicId, partition, cutter, maxRangeBytes, durableTime, startMs);
         if (topic != null) {
             shard.window.addPartition(topic, partition);
+            shard.writers.add(writer);
         }
-        return new PartitionWriter(shard, topicId, partition, cutter, maxRangeBytes, durableTime, startMs);
+        return writer;
+    }
+
+    /**
+     * Asks how far earlier attempts have written, while the first barrier is under way. The writers would otherwise learn
+     * it from a refusal, and the first new rows would wait for that round trip.
+     */
+    public void queryPositions() {
+        for (ShardAppender shard : shardsById.values()) {
+            List<SentRange> queries = new ArrayList<>();
+            for (PartitionWriter writer : shard.writers) {
+                queries.add(new SentRange(writer, writer.sendQuery(), writer.getLogPosition()));
+            }
+            if (!queries.isEmpty()) {
+                shard.sendRequest(queries, List.of(), 0);
+            }
+        }
     }
 
     /** Sends the sealed rows now, and the sealed changelog batches soon. */
@@ -148,6 +167,7 @@ public final class OutputAppender {
         private final int shardId;
         private final boolean isChangelog;
         private final Set<PartitionWriter> writersWithRanges = new LinkedHashSet<>();
+        private final List<PartitionWriter> writers = new ArrayList<>();
         private final AppendWindow window = new AppendWindow();
         private long unsentBytes;
 
@@ -177,10 +197,10 @@ public final class OutputAppender {
                 List<byte[]> batches = new ArrayList<>(writersWithRanges.size());
                 long maxBytes = Math.min(MAX_REQUEST_BYTES, window.getSizeBytes() / 2);
                 int byteCount = 0;
-                for (Iterator<PartitionWriter> writers = writersWithRanges.iterator();
-                        writers.hasNext() && byteCount < maxBytes; ) {
-                    PartitionWriter writer = writers.next();
-                    writers.remove();
+                for (Iterator<PartitionWriter> candidates = writersWithRanges.iterator();
+                        candidates.hasNext() && byteCount < maxBytes; ) {
+                    PartitionWriter writer = candidates.next();
+                    candidates.remove();
                     LogRequest.Range range = writer.sendNextRange(batches);
                     if (range != null) {
                         sent.add(new SentRange(writer, range, writer.getLogPosition()));

@@ -116,6 +116,12 @@ public final class PartitionWriter implements BatchSink {
         return (oldest == null ? sealedEnd : oldest.start()).time();
     }
 
+    /** Returns a range whose answer goes to {@link #handleAnswer} like any other. */
+    LogRequest.Range sendQuery() {
+        unansweredCount++;
+        return LogRequest.Range.createQuery(topicId, partition);
+    }
+
     boolean canSendRange() {
         return !refused && !unsentRanges.isEmpty();
     }

@@ -122,6 +122,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             state = State.RUNNING;
             stages.start();
             source.start();
+            if (deployment.base().epoch() > 0) {
+                appender.queryPositions();
+            }
             appender.flushRanges();
             schedulePoll();
         }
