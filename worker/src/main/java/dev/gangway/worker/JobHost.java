@@ -1,5 +1,7 @@
 package dev.gangway.worker;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything of one job on one data loop: its state, its current member, its standbys and its preload. */
 final class JobHost {
+    private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
+
     private final LoopServices services;
     private final boolean keepsStandbyCopies;
 
@@ -41,6 +45,12 @@ final class JobHost {
         close();
         standbyIds =
                 keepsStandbyCopies && memberIndex >= 0 ? Standbys.listKeyGroups(deployment, memberIndex) : List.of();
+        if (state.hasStateAhead(deployment.base().watermark())) {
+            LOG.info(
+                    "Undoing uncommitted state of job={} for attempt={}",
+                    deployment.spec().name(),
+                    deployment.attempt());
+        }
         List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
         if (memberIndex >= 0) {
             member = new GroupMember(services, deployment, memberIndex, replicas, reports);

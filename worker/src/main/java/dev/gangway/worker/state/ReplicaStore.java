@@ -20,8 +20,6 @@ import org.slf4j.LoggerFactory;
  * through a job update, which never changes a stage's state or reuses its id.
  */
 public final class ReplicaStore {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
-
     private final Map<KeyGroupId, KeyGroupReplica> replicas = new LinkedHashMap<>();
     private final MemoryAccount memory;
     private Set<KeyGroupId> ownedIds = new HashSet<>();
@@ -39,13 +37,6 @@ public final class ReplicaStore {
         replicas.values().forEach(replica -> replica.getState().adoptSpec(deployment.spec()));
         Map<KeyGroupId, Long> positions =
                 KeyGroupId.indexPositions(deployment.base().emitPositions());
-        if (replicas.values().stream()
-                .anyMatch(replica -> replica.isAhead(deployment.base().watermark()))) {
-            LOG.info(
-                    "Undoing uncommitted state of job={} for attempt={}",
-                    deployment.spec().name(),
-                    deployment.attempt());
-        }
         List<KeyGroupReplica> owned = new ArrayList<>();
         for (Deployment.Stage stage : deployment.stages()) {
             for (int keyGroup = 0; keyGroup < stage.keyGroupOwners().length; keyGroup++) {
@@ -71,6 +62,10 @@ public final class ReplicaStore {
             }
         }
         return owned;
+    }
+
+    public boolean hasStateAhead(long watermark) {
+        return replicas.values().stream().anyMatch(replica -> replica.isAhead(watermark));
     }
 
     /** Keeps the replicas in memory for a later attempt or preload. */

@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class SampleJobs {
     static final int PARTITION_COUNT = 18;
     static final long MAX_OUT_OF_ORDERNESS_MS = 50;
+    static final int CHANGELOG_SHARD_ID = 4;
+    static final long RETENTION_MS = 1_500;
     static final Address LOG_ADDRESS = new Address("log", 1);
 
     private static final int MEMBER_COUNT = 3;
     private static final int KEY_GROUP_COUNT = 12;
     private static final int MAX_WINDOW_COUNT = 4;
     private static final long MAX_SLIDE_MS = 100;
-    private static final long RETENTION_MS = 1_500;
     private static final long MIN_ON_EVENT_SIZE_MS = 300;
     private static final long TIMEOUT_MS = 1_000;
     private static final TopicInfo INPUT_TOPIC = createTopic(1, TopicKind.INPUT, PARTITION_COUNT, List.of(1, 2));
-    private static final TopicInfo OUTPUT_TOPIC = createTopic(2, TopicKind.OUTPUT, KEY_GROUP_COUNT, List.of(3));
-    private static final TopicInfo CHANGELOG_TOPIC = createTopic(3, TopicKind.CHANGELOG, KEY_GROUP_COUNT, List.of(4));
+    private static final TopicInfo EXCEPTIONS_TOPIC = createTopic(2, TopicKind.OUTPUT, KEY_GROUP_COUNT, List.of(3));
 
     private static final String DEFAULT_SCHEMA = """
             {"type": "record", "name": "Sample", "fields": [
@@ -77,7 +77,13 @@ final class SampleJobs {
                         .toList());
     }
 
-    static Deployment createDeployment(JobSpec job) {
+    /** The attempt after that of {@code base}. Each attempt moves the first key groups to other members. */
+    static Deployment createDeployment(JobSpec job, Deployment.CommittedEpoch base) {
+        long attempt = base.attempt() + 1;
+        int[] owners = assignOwners(KEY_GROUP_COUNT);
+        for (int keyGroup = 0; keyGroup < MEMBER_COUNT; keyGroup++) {
+            owners[keyGroup] = (int) ((keyGroup + attempt) % MEMBER_COUNT);
+        }
         List<Integer> stageIds = new ArrayList<>();
         if (job.deduplicate() != null) {
             stageIds.add(JobSpec.DEDUPLICATE_STAGE_ID);
@@ -85,38 +91,42 @@ final class SampleJobs {
         job.windows().forEach(window -> stageIds.add(window.stageId()));
         return new Deployment(
                 1,
-                1,
+                attempt,
                 job,
                 IntStream.range(0, MEMBER_COUNT)
                         .mapToObj(index -> new Deployment.Member("warm-up", index, new Address("warm-up", index), 0))
                         .toList(),
                 INPUT_TOPIC.id(),
-                OUTPUT_TOPIC.id(),
+                EXCEPTIONS_TOPIC.id(),
                 assignOwners(PARTITION_COUNT),
-                assignOwners(KEY_GROUP_COUNT),
-                stageIds.stream()
-                        .map(stageId -> new Deployment.Stage(
-                                stageId,
-                                OUTPUT_TOPIC.id(),
-                                CHANGELOG_TOPIC.id(),
+                owners,
+                IntStream.range(0, stageIds.size())
+                        .mapToObj(index -> new Deployment.Stage(
+                                stageIds.get(index),
+                                createOutputTopic(index).id(),
+                                createChangelogTopic(index).id(),
                                 Watermarks.MIN,
-                                assignOwners(KEY_GROUP_COUNT),
+                                owners,
                                 new int[0]))
                         .toList(),
                 1,
                 1,
                 Watermarks.STEP_MS,
                 Deployment.Bounds.UNBOUNDED,
-                new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
+                base);
     }
 
     static LogTopology createTopology() {
         LogNodeInfo node = new LogNodeInfo("log", 0, LOG_ADDRESS, LOG_ADDRESS, true);
-        List<TopicInfo> topics = List.of(INPUT_TOPIC, OUTPUT_TOPIC, CHANGELOG_TOPIC);
+        List<TopicInfo> topics = new ArrayList<>(List.of(INPUT_TOPIC, EXCEPTIONS_TOPIC));
+        for (int index = 0; index <= MAX_WINDOW_COUNT; index++) {
+            topics.addAll(List.of(createOutputTopic(index), createChangelogTopic(index)));
+        }
         List<ShardInfo> shards = topics.stream()
                 .flatMap(topic -> topic.shardIds().stream()
                         .map(shardId -> new ShardInfo(
                                 shardId, topic.kind(), 0, List.of(node.id()), node.id(), 0, 1, List.of(), List.of())))
+                .distinct()
                 .toList();
         return new LogTopology("warm-up", 1, List.of(node), topics, shards);
     }
@@ -145,11 +155,19 @@ final class SampleJobs {
         List<Long> sizesMs = LongStream.rangeClosed(1, countFields.size())
                 .mapToObj(factor -> 2 * factor * unitMs)
                 .toList();
-        return new JobSpec.Window(stageId, keyField, sizesMs, countFields, slideMs, emit, OUTPUT_TOPIC.name());
+        return new JobSpec.Window(stageId, keyField, sizesMs, countFields, slideMs, emit, "counts");
     }
 
     private static int[] assignOwners(int count) {
         return IntStream.range(0, count).map(index -> index % MEMBER_COUNT).toArray();
+    }
+
+    private static TopicInfo createOutputTopic(int stageIndex) {
+        return createTopic(3 + 2 * stageIndex, TopicKind.OUTPUT, KEY_GROUP_COUNT, EXCEPTIONS_TOPIC.shardIds());
+    }
+
+    private static TopicInfo createChangelogTopic(int stageIndex) {
+        return createTopic(4 + 2 * stageIndex, TopicKind.CHANGELOG, KEY_GROUP_COUNT, List.of(CHANGELOG_SHARD_ID));
     }
 
     private static TopicInfo createTopic(int id, TopicKind kind, int partitionCount, List<Integer> shardIds) {

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Answers one member's requests as a log node would: it serves a {@link SampleInput}, and discards every append. */
-record SampleLog(EventLoop loop, Connection connection, ByteBufAllocator allocator, SampleInput input)
+/** Answers one member's requests as a log node would: it serves a {@link SampleInput} and a {@link SampleOutput}. */
+record SampleLog(EventLoop loop, Connection connection, ByteBufAllocator allocator, SampleInput input, SampleOutput output)
         implements Connection.Listener {
     private static final long INPUT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -25,10 +25,11 @@ record SampleLog(EventLoop loop, Connection connection, ByteBufAllocator allocat
         } else if (request instanceof LogRequest.ResolveOffsets resolve) {
             long[] offsets = new long[resolve.partitions().length];
             sendResponse(new LogResponse.Offsets(requestId, offsets, offsets, Long.MIN_VALUE), Unpooled.EMPTY_BUFFER);
-        } else if (request instanceof LogRequest.Append) {
-            sendResponse(new LogResponse.Appended(requestId, List.of()), Unpooled.EMPTY_BUFFER);
-        } else if (request instanceof LogRequest.FetchChangelog) {
-            sendResponse(new LogResponse.Changelog(requestId, true), Unpooled.EMPTY_BUFFER);
+        } else if (request instanceof LogRequest.Append append) {
+            sendResponse(output.appendRanges(append, frame), Unpooled.EMPTY_BUFFER);
+        } else if (request instanceof LogRequest.FetchChangelog fetch) {
+            ByteBuf payload = allocator.buffer();
+            sendResponse(output.readChangelog(fetch, payload), payload);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.worker.warmup;
 
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles a worker's data path before the first real event, by repeating {@link WarmUpRun}s on synthetic input. It has
- * its own event loop, an in-memory network and a log that stores nothing, so no real job can observe it. See
+ * its own event loop, an in-memory network and a private log, so no real job can observe it. See
  * journal/worker-warm-up.md.
  *
  * <p>Transitions: the default job to the first real job's format, and either to stopped. Each job runs for at most
@@ -99,7 +100,7 @@ public final class SampleWarmUp {
         run = null;
         long remainingNs = deadlineNs - loop.getNanoTime();
         if (!stopped && remainingNs > 0) {
-            Deployment deployment = SampleJobs.createDeployment(job);
+            Deployment deployment = SampleJobs.createDeployment(job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
             run = new WarmUpRun(createServices(deployment), deployment, remainingNs, runRecordCount -> {
                 recordCount += runRecordCount;
                 startNextRun();
@@ -114,7 +115,8 @@ public final class SampleWarmUp {
         Network network = new InMemoryNetwork(loop, allocator);
         Environment environment = new Environment(loop, network);
         SampleInput input = new SampleInput(job, loop.getRandom(), loop.getCurrentTimeMs());
-        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input));
+        SampleOutput output = new SampleOutput();
+        network.listen(SampleJobs.LOG_ADDRESS, connection -> new SampleLog(loop, connection, allocator, input, output));
         long memberBytes = Math.min(memoryLimitBytes / deployment.members().size(), MAX_MEMBER_MEMORY_BYTES);
         return deployment.members().stream()
                 .map(member -> {

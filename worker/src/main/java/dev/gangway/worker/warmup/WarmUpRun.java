@@ -1,5 +1,11 @@
 package dev.gangway.worker.warmup;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.netty.buffer.ByteBuf;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -18,27 +24,32 @@ import java.util.function.LongConsumer;
 /**
  * Runs a private group that starts with empty state and whose results are discarded, so that the tasks' code is loaded
  * and compiled before a real group waits for it. The run takes the coordinator's role, and all its members share one
- * event loop.
+ * event loop. It restarts the group regularly, since a real restart is too rare for its code to be compiled.
  */
 final class WarmUpRun {
     private static final int MAX_EPOCH_COUNT = 600;
+    private static final int EPOCHS_PER_ATTEMPT = 60;
     private static final long MAX_RECORD_COUNT = 300_000;
     private static final long EPOCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final EventLoop loop;
     private final List<Member> members = new ArrayList<>();
-    private final long attempt;
+    private final JobSpec job;
+    private final Map<Integer, SourceCheckpoint> checkpointsByPartition = new TreeMap<>();
+    private final List<EmitPosition> emitPositions = new ArrayList<>();
     private final LongConsumer completionListener;
     private final EventLoop.Timer timeoutTimer;
+    private long attempt;
+    private long earlierRecordCount;
     private long epoch;
     private long watermark;
     private long durableWatermark;
     private int pendingReportCount;
     private boolean finished;
 
-    private record Member(GroupMember tasks, ReplicaStore state, long maxMemoryBytes) {
+    private record Member(LoopServices services, ReplicaStore state, GroupMember tasks) {
         boolean hasMemoryLeft() {
-            return state.getMemoryBytes() + tasks.getMemory().getUsedBytes() < maxMemoryBytes;
+            return state.getMemoryBytes() + tasks.getMemory().getUsedBytes() < services.memoryLimitBytes() / 8;
         }
     }
 
@@ -47,24 +58,51 @@ final class WarmUpRun {
             List<LoopServices> memberServices, Deployment deployment, long timeoutNs, LongConsumer completionListener) {
         this.completionListener = completionListener;
         loop = memberServices.get(0).loop();
-        attempt = deployment.attempt();
+        job = deployment.spec();
         watermark = deployment.base().watermark();
-        durableWatermark = watermark;
         for (LoopServices services : memberServices) {
-            ReplicaStore state = new ReplicaStore(services.memory());
-            List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, members.size(), Set.of());
-            replicas.forEach(replica -> replica.markApplied(deployment.base().watermark()));
-            GroupMember tasks = new GroupMember(services, deployment, members.size(), replicas, this::handleReport);
-            members.add(new Member(tasks, state, services.memoryLimitBytes() / 8));
+            members.add(prepareMember(services, new ReplicaStore(services.memory()), deployment, members.size()));
         }
         timeoutTimer = loop.scheduleTask(timeoutNs, this::finishRun);
+        startAttempt(deployment);
+    }
+
+    private Member prepareMember(LoopServices services, ReplicaStore state, Deployment deployment, int memberIndex) {
+        List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, Set.of());
+        GroupMember tasks = new GroupMember(services, deployment, memberIndex, replicas, this::handleReport);
+        tasks.startRestore();
+        return new Member(services, state, tasks);
+    }
+
+    private void startAttempt(Deployment deployment) {
+        attempt = deployment.attempt();
+        durableWatermark = watermark;
         members.forEach(member -> member.tasks().start());
         prepareNextEpoch();
     }
 
+    /** Restarts from the epoch that the members have just prepared. */
+    private void restartGroup() {
+        earlierRecordCount = countRecords();
+        members.forEach(member -> member.tasks().close());
+        Deployment.CommittedEpoch base = new Deployment.CommittedEpoch(
+                attempt, epoch, watermark, List.copyOf(checkpointsByPartition.values()), List.copyOf(emitPositions));
+        ByteBuf frame = CoordinatorMessage.CODEC.encodeMessage(
+                members.get(0).services().log().getAllocator(),
+                new CoordinatorMessage.Prepare(SampleJobs.createDeployment(job, base)));
+        Deployment deployment =
+                ((CoordinatorMessage.Prepare) CoordinatorMessage.CODEC.decodeMessage(frame)).deployment();
+        frame.release();
+        for (int index = 0; index < members.size(); index++) {
+            Member member = members.get(index);
+            members.set(index, prepareMember(member.services(), member.state(), deployment, index));
+        }
+        startAttempt(deployment);
+    }
+
     /** The records that the sources have pushed. */
     private long countRecords() {
-        return members.stream()
+        return earlierRecordCount + members.stream()
                 .mapToLong(member -> member.tasks().readMetrics(0).recordCount())
                 .sum();
     }
@@ -84,6 +122,8 @@ final class WarmUpRun {
     private void handleReport(NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.EpochPrepared prepared) {
             durableWatermark = Math.min(durableWatermark, prepared.durableWatermark());
+            prepared.checkpoints().forEach(checkpoint -> checkpointsByPartition.put(checkpoint.partition(), checkpoint));
+            emitPositions.addAll(prepared.emitPositions());
             if (--pendingReportCount == 0) {
                 loop.scheduleTask(EPOCH_INTERVAL_NS, this::continueRun);
             }
@@ -93,13 +133,15 @@ final class WarmUpRun {
     }
 
     private void continueRun() {
-        if (!finished
-                && epoch < MAX_EPOCH_COUNT
-                && countRecords() < MAX_RECORD_COUNT
-                && members.stream().allMatch(Member::hasMemoryLeft)) {
-            prepareNextEpoch();
-        } else {
+        if (finished
+                || epoch >= MAX_EPOCH_COUNT
+                || countRecords() >= MAX_RECORD_COUNT
+                || !members.stream().allMatch(Member::hasMemoryLeft)) {
             finishRun();
+        } else if (epoch % EPOCHS_PER_ATTEMPT == 0 && checkpointsByPartition.size() == SampleJobs.PARTITION_COUNT) {
+            restartGroup();
+        } else {
+            prepareNextEpoch();
         }
     }
 
@@ -108,6 +150,7 @@ final class WarmUpRun {
         CoordinatorMessage.PrepareEpoch request =
                 new CoordinatorMessage.PrepareEpoch(attempt, epoch + 1, durableWatermark, epoch, watermark, false);
         epoch++;
+        emitPositions.clear();
         watermark = durableWatermark;
         durableWatermark = Watermarks.MAX;
         pendingReportCount = members.size();
