@@ -1,7 +1,5 @@
 package dev.gangway.worker;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.worker.state.KeyGroupId;
@@ -14,6 +12,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Everything of one job on one data loop: its state, its current member, its standbys and its preload. */
 final class JobHost {

@@ -1,8 +1,8 @@
 package dev.gangway.protocol.wire;
 
-import java.nio.charset.StandardCharsets;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

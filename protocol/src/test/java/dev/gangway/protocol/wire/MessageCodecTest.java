@@ -1,22 +1,23 @@
 package dev.gangway.protocol.wire;
 
-import dev.gangway.runtime.Address;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.cluster.Deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
+import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.LogRequest;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.protocol.log.OutputPosition;
+import dev.gangway.runtime.Address;
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -80,8 +81,7 @@ final class MessageCodecTest {
     }
 
     private static Deployment createDeployment() {
-        JobSpec.Source source =
-                new JobSpec.Source("events", JobSpec.Format.JSON, null, "time", 1, 2, 3, 4, JobSpec.Mode.LIVE, 5);
+        JobSpec.Source source = new SourceBuilder("events", JobSpec.Format.JSON).buildSource();
         return new Deployment(
                 1,
                 2,

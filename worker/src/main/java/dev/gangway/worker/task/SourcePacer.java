@@ -37,7 +37,8 @@ final class SourcePacer {
 
     /** Plans a fetch among {@code candidates}. The sizes of scans follow lag, so a backlog drains in time order. */
     FetchPlan planFetch(Collection<InputPartition> candidates) {
-        long readAheadBytes = Math.min(READ_AHEAD_EPOCHS * epochBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
+        long readAheadBytes =
+                Math.min(READ_AHEAD_EPOCHS * epochBytes, BarrierPacer.computeStartWindowBytes(histogram, epochBytes));
         long readAheadLimit = histogram.findLimit(readAheadBytes);
         long fetchBytes = Math.min(readAheadBytes, epochBytes / 2);
         long scanWatermark = Watermarks.MAX;

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Answers one member's requests as a log node would: it serves a {@link SampleInput} and a {@link SampleOutput}. */
-record SampleLog(EventLoop loop, Connection connection, ByteBufAllocator allocator, SampleInput input, SampleOutput output)
+record SampleLog(
+        EventLoop loop, Connection connection, ByteBufAllocator allocator, SampleInput input, SampleOutput output)
         implements Connection.Listener {
     private static final long INPUT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
 

@@ -1,9 +1,9 @@
 package dev.gangway.worker.warmup;
 
-import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Network;
@@ -100,7 +100,8 @@ public final class SampleWarmUp {
         run = null;
         long remainingNs = deadlineNs - loop.getNanoTime();
         if (!stopped && remainingNs > 0) {
-            Deployment deployment = SampleJobs.createDeployment(job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
+            Deployment deployment = SampleJobs.createDeployment(
+                    job, new Deployment.CommittedEpoch(0, 0, Watermarks.MIN, List.of(), List.of()));
             run = new WarmUpRun(createServices(deployment), deployment, remainingNs, runRecordCount -> {
                 recordCount += runRecordCount;
                 startNextRun();

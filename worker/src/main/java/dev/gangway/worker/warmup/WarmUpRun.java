@@ -1,23 +1,23 @@
 package dev.gangway.worker.warmup;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.netty.buffer.ByteBuf;
-import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.cluster.SourceCheckpoint;
-import dev.gangway.protocol.cluster.EmitPosition;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.worker.state.KeyGroupReplica;
 import dev.gangway.worker.state.ReplicaStore;
 import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -102,9 +102,10 @@ final class WarmUpRun {
 
     /** The records that the sources have pushed. */
     private long countRecords() {
-        return earlierRecordCount + members.stream()
-                .mapToLong(member -> member.tasks().readMetrics(0).recordCount())
-                .sum();
+        return earlierRecordCount
+                + members.stream()
+                        .mapToLong(member -> member.tasks().readMetrics(0).recordCount())
+                        .sum();
     }
 
     void finishRun() {
@@ -122,7 +123,8 @@ final class WarmUpRun {
     private void handleReport(NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.EpochPrepared prepared) {
             durableWatermark = Math.min(durableWatermark, prepared.durableWatermark());
-            prepared.checkpoints().forEach(checkpoint -> checkpointsByPartition.put(checkpoint.partition(), checkpoint));
+            prepared.checkpoints()
+                    .forEach(checkpoint -> checkpointsByPartition.put(checkpoint.partition(), checkpoint));
             emitPositions.addAll(prepared.emitPositions());
             if (--pendingReportCount == 0) {
                 loop.scheduleTask(EPOCH_INTERVAL_NS, this::continueRun);

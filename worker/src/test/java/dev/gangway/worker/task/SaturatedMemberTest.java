@@ -33,6 +33,7 @@ final class SaturatedMemberTest {
     private final MemberFixture fixture = new MemberFixture();
     private long rowTime = Simulator.START_TIME_MS;
     private long maxRowLagMs;
+    private long maxRangeMs;
 
     @Test
     void rowsOfAWindowKeepUpWithItsChangelog() {
@@ -55,6 +56,9 @@ final class SaturatedMemberTest {
         }
 
         assertThat(maxRowLagMs).as("at most one pass").isLessThan(300);
+        assertThat(maxRangeMs)
+                .as("a pass, whose time the slow-worker rule judges, does not grow with the input")
+                .isLessThan(300);
     }
 
     private void answerRequest(LogRequest request, Connection connection) {
@@ -65,6 +69,8 @@ final class SaturatedMemberTest {
             sendInput(fetch, connection);
         } else if (request instanceof LogRequest.Append append) {
             for (LogRequest.Range range : append.ranges()) {
+                long startMs = Math.max(Simulator.START_TIME_MS, range.start().time());
+                maxRangeMs = Math.max(maxRangeMs, range.end().time() - startMs);
                 rowTime = range.topicId() == OUTPUT_TOPIC_ID ? range.end().time() : rowTime;
                 maxRowLagMs = Math.max(maxRowLagMs, range.end().time() - rowTime);
             }
