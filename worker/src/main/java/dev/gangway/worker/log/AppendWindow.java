@@ -16,7 +16,9 @@ final class AppendWindow {
     private static final long SHARD_BYTES = 4 << 20;
 
     private static final long MIN_GROUP_BYTES = 32 << 20;
-    private static final long TARGET_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Above the round trip of a shard on a noisy host, which a small window would leave idle. */
+    private static final long TARGET_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final BitSet partitions = new BitSet();
     private long minBytes;

@@ -26,7 +26,7 @@ class AppendWindowTest {
         exchangeRequests(500, 10);
         assertThat(window.getSizeBytes()).isGreaterThan(4 * shareBytes);
 
-        exchangeRequests(500, 100);
+        exchangeRequests(500, 200);
         assertThat(window.getSizeBytes()).isEqualTo(shareBytes);
     }
 
