@@ -9,8 +9,10 @@ import dev.gangway.protocol.admin.AdminJson;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.admin.NodeStatus.NodeRole;
+import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.job.Durations;
 import dev.gangway.runtime.Address;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,11 +83,25 @@ public record ClusterReport(
         mergeNodes().forEach(node -> node.addRowTo(nodeTable));
         StringBuilder text = new StringBuilder(formatSummary() + "\n\n" + nodeTable);
         if (status != null) {
-            status.shards().stream()
-                    .filter(shard -> shard.detail() != null)
-                    .forEach(shard -> text.append("\nshard " + shard.id() + ": " + shard.detail()));
+            text.append(formatShardDetails(status.shards()));
         }
         return text + (status == null ? "" : IncidentText.formatIncidents(status.incidents()));
+    }
+
+    /** One line for each distinct detail, since a node's failure affects many shards alike. */
+    static String formatShardDetails(List<ShardStatus> shards) {
+        Map<String, List<String>> idsByDetail = new LinkedHashMap<>();
+        for (ShardStatus shard : shards) {
+            if (shard.detail() != null) {
+                idsByDetail
+                        .computeIfAbsent(shard.detail(), detail -> new ArrayList<>())
+                        .add(String.valueOf(shard.id()));
+            }
+        }
+        StringBuilder text = new StringBuilder();
+        idsByDetail.forEach((detail, ids) ->
+                text.append((ids.size() == 1 ? "\nshard " : "\nshards ") + String.join(", ", ids) + ": " + detail));
+        return text.toString();
     }
 
     private List<MergedNode> mergeNodes() {

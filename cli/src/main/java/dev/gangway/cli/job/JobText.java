@@ -85,7 +85,10 @@ final class JobText {
                 .addRow("Job:", job.name())
                 .addRow("State:", formatState(job))
                 .addRow("Input topic:", job.inputTopic())
-                .addRow("Tasks:", job.runningTasks() + " on " + job.workers().size() + " workers")
+                .addRow(
+                        "Tasks:",
+                        job.runningTasks() + " on " + job.workers().size()
+                                + (job.workers().size() == 1 ? " worker" : " workers"))
                 .addRow("Parallelism:", job.parallelism() + " of " + job.requestedParallelism())
                 .addRow("Attempt:", job.attempt())
                 .addRow("Committed epoch:", job.committedEpoch())

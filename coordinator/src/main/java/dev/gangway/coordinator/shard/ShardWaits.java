@@ -8,6 +8,7 @@ import dev.gangway.protocol.cluster.ShardReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Explains to the operator what a shard, a drain or a removal waits for. */
@@ -20,10 +21,10 @@ public final class ShardWaits {
         health = new ShardHealth(membership);
     }
 
-    /** Null if every copy is caught up and none moves. */
+    /** Null if every copy is caught up and none moves. Shards in the same condition get the same text. */
     public @Nullable String describeShard(ShardInfo shard) {
         List<String> details = new ArrayList<>();
-        for (String nodeId : shard.listReplicaNodes()) {
+        for (String nodeId : new TreeSet<>(shard.listReplicaNodes())) {
             String detail = describeCopy(shard, nodeId);
             if (detail != null) {
                 details.add(detail);

@@ -164,7 +164,8 @@ async function handleMissingStatus(model) {
   const target = others.find(({id, reachable}) => reachable && (model === null || id === coordinator.leader_id));
   let detail = 'This coordinator does not respond.';
   if (others.some(({id}) => id === coordinator?.leader_id)) {
-    detail = `${coordinator.node_id} is a standby of ${coordinator.leader_id}.`;
+    // Without a majority, a standby never learns of a successor, so the leader that it names may have ended.
+    detail = `${coordinator.node_id} is a standby. The last active coordinator that it knows of is ${coordinator.leader_id}.`;
   } else if (model !== null) {
     detail = `There is no active coordinator. ${coordinator.node_id}: ${coordinator.recovery_status ?? 'waiting for an election'}.`;
   }

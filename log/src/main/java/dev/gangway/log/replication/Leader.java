@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -383,7 +384,7 @@ public final class Leader {
             return "waiting for a quorum to sync";
         }
         return "no majority of healthy replicas; waiting for "
-                + String.join(", ", Quorum.findMissingReplicas(getShard(), voters));
+                + String.join(", ", new TreeSet<>(Quorum.findMissingReplicas(getShard(), voters)));
     }
 
     public ShardStore getStore() {
