@@ -208,13 +208,25 @@ class SlowNodeTest {
         cluster.runForMs(21_000);
         List<String> slowIds = List.of("worker-2", "worker-3");
         slowIds.forEach(id -> cluster.throttleHost(id, 250, 30));
-        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 4);
+        JobStatus job = cluster.waitUntilRunning("job", status -> status.attempt() == 2, 13);
         assertThat(job.workers()).hasSize(6).doesNotContainAnyElementsOf(slowIds);
 
         cluster.runForMs(60_000);
         assertThat(cluster.getJob("job").workers()).doesNotContainAnyElementsOf(slowIds);
         slowIds.forEach(id -> cluster.throttleHost(id, 0, 0));
         cluster.waitUntilRunning("job", status -> status.parallelism() == 8, 20);
+    }
+
+    @Test
+    void workerThatIsSlowForFiveSecondsKeepsItsTasks() {
+        SimulatedCluster cluster = SimulatedCluster.createWithHosts(4, 2);
+        cluster.submitJob("job", 8);
+        cluster.runForMs(21_000);
+        cluster.throttleHost("worker-2", 250, 30);
+        cluster.runForMs(5_000);
+        cluster.throttleHost("worker-2", 0, 0);
+        cluster.runForMs(15_000);
+        assertThat(cluster.getJob("job").restartCount()).isZero();
     }
 
     @Test

@@ -246,6 +246,17 @@ class WorkerFailureTest {
     }
 
     @Test
+    void slownessThatFollowsTheTasksExcludesAQuarterOfTheWorkersAtMost() {
+        SimulatedCluster cluster = startJob(9, 8);
+        cluster.runForMs(21_000);
+        for (int round = 0; round < 5; round++) {
+            cluster.behavior.slowWorker = cluster.getJob("job").workers().get(0);
+            cluster.runForMs(5_000);
+        }
+        assertThat(cluster.getJob("job").restartCount()).isEqualTo(2);
+    }
+
+    @Test
     void workerWhoseBarriersQueueKeepsItsTasks() {
         SimulatedCluster cluster = startJob(9, 8);
         cluster.behavior.slowWorker = "worker-1";

@@ -131,10 +131,11 @@ class RecoveryStallTest {
         assertOneRestart("a drained worker", 200);
 
         SimulatedHost slow = listWorkers(2).get(2);
-        for (int cycle = 0; cycle < 20; cycle++) {
+        for (int cycle = 0; cycle < 50; cycle++) {
             simulator.scheduleAction(Duration.ofMillis(280L * cycle), slow::pauseProcess);
             simulator.scheduleAction(Duration.ofMillis(280L * cycle + 250), slow::resumeProcess);
         }
+        simulator.runFor(Duration.ofSeconds(9));
         assertThat(assertOneRestart("a slow worker", 500).workers()).doesNotContain(slow.getName());
     }
 

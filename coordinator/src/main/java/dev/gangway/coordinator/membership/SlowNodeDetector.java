@@ -30,9 +30,8 @@ public final class SlowNodeDetector {
     private record Role(long limitMs, long periodMs, long minPeriodMs, long probeIntervalMs) {}
 
     private static final Role LOG_NODE = new Role(25, 12_000, 1_500, 77);
-    private static final Role WORKER = new Role(100, 3_000, 3_000, 223);
-    /** The workers of a slow host reach their limit at different times, and each would cause a restart. */
-    private static final Role WORKER_ON_SLOW_HOST = new Role(50, 1_500, 1_500, WORKER.probeIntervalMs());
+    /** Excluding a worker costs two restarts, and the period outlasts a compiler's burst and most backlogs. */
+    private static final Role WORKER = new Role(50, 12_000, 3_000, 223);
 
     private final LeaderClock clock;
     private final Collection<WorkerSession> workers;
@@ -85,10 +84,12 @@ public final class SlowNodeDetector {
                 .map(Session::getHost)
                 .toList();
         if (!slowHosts.isEmpty() && mayExcludeNode(workers)) {
-            List<String> slowIds = Stream.concat(slow.stream(), listSlowNodes(probed, WORKER_ON_SLOW_HOST).stream())
-                    .filter(worker -> slowHosts.contains(worker.getHost()))
+            // The workers of a slow host reach their limit at different times, and each would cause a restart.
+            List<String> slowIds = probed.stream()
+                    .filter(worker -> slowHosts.contains(worker.getHost())
+                            && (slow.contains(worker)
+                                    || (!exclusions.isExcluded(worker.getNodeId()) && isLagging(worker))))
                     .map(Session::getNodeId)
-                    .distinct()
                     .toList();
             slowIds.forEach(workerId -> exclusions.recordFault(workerId, Exclusions.Fault.BLOCKING, CAUSE));
             slowWorkerListener.accept(slowIds);
@@ -113,7 +114,7 @@ public final class SlowNodeDetector {
         long startMs = clock.getTimeMs() - periodMs;
         // A backlog saturates healthy nodes.
         boolean backlog = workers.stream().anyMatch(worker -> worker.hadBacklogSince(startMs));
-        long limitMs = backlog ? BACKLOG_LIMIT_MS : role.limitMs() * role.periodMs() / periodMs;
+        long limitMs = Math.max(backlog ? BACKLOG_LIMIT_MS : 0, role.limitMs() * role.periodMs() / periodMs);
         List<T> candidates = nodes.stream()
                 .filter(node -> node.isAlive() && !exclusions.isExcluded(node.getNodeId()))
                 .filter(node -> node.getDelays().isSustained(startMs, (double) limitMs))
