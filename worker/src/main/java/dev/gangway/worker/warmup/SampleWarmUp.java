@@ -1,5 +1,7 @@
 package dev.gangway.worker.warmup;
 
+import dev.gangway.runtime.Address;
+import dev.gangway.shuffle.Cells;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
@@ -30,6 +32,14 @@ import org.jspecify.annotations.Nullable;
 public final class SampleWarmUp {
     /** A run's state is at most an eighth of each member's limit. */
     private static final long MAX_MEMBER_MEMORY_BYTES = 128 << 20;
+
+    /** Any member of a large group may become a relay in a restart. */
+    private static final TaskPolicy RELAY_POLICY = new TaskPolicy() {
+        @Override
+        public Cells chooseCells(List<Address> addresses) {
+            return Cells.divideIntoCells(addresses, 2);
+        }
+    };
 
     private final EventLoop loop;
     private final ByteBufAllocator allocator;
@@ -130,7 +140,7 @@ public final class SampleWarmUp {
                             new MemberScheduler(loop),
                             transport,
                             log,
-                            TaskPolicy.DEFAULT,
+                            RELAY_POLICY,
                             MemoryAccount.createRoot(memberBytes));
                 })
                 .toList();
