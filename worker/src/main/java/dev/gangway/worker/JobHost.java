@@ -54,7 +54,7 @@ final class JobHost {
         List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, new HashSet<>(standbyIds));
         if (memberIndex >= 0) {
             member = new GroupMember(services, deployment, memberIndex, replicas, reports);
-            member.startRestore();
+            member.startReading();
         }
         restartStandbys();
     }

@@ -111,8 +111,9 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         registration = services.scheduler().registerMember(this);
     }
 
-    /** Begins while the other workers prepare. It reads only what is committed, and sends no row before {@link #start}. */
-    public void startRestore() {
+    /** Reads state and input while the other workers prepare. No record or row leaves before {@link #start}. */
+    public void startReading() {
+        source.openPartitions();
         stages.startRestore();
         schedulePoll();
     }

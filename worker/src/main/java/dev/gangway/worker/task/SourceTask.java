@@ -65,6 +65,7 @@ final class SourceTask {
     /** If another job writes the input, its rows up to this watermark are visible. */
     private long inputWatermark = Watermarks.MIN;
 
+    private boolean started;
     private boolean startCommitted;
     private long idleSinceNs;
     private long backpressureStartNs;
@@ -90,7 +91,8 @@ final class SourceTask {
         startCommitted = deployment.base().epoch() > 0;
     }
 
-    void start() {
+    /** Sends the first requests. Their responses wait for {@link #start}. */
+    void openPartitions() {
         TopicInfo topic = log.getTopic(deployment.inputTopicId());
         Map<Integer, List<Integer>> indexesByShardId = new TreeMap<>();
         for (int index = 0; index < deployment.partitionOwners().length; index++) {
@@ -105,6 +107,12 @@ final class SourceTask {
             fetchers.add(fetcher);
             fetcher.openPartitions(indexes);
         });
+        resumeInput();
+    }
+
+    /** Every member has prepared, so records and barriers may enter the shuffle. */
+    void start() {
+        started = true;
         resumeInput();
     }
 
@@ -170,7 +178,7 @@ final class SourceTask {
 
     /** Decodes one slice of the fetched input. Returns false if there is none, or no shuffle credit for it. */
     boolean decodeSlice() {
-        if (!pendingInputs.isEmpty() && checkBackpressure()) {
+        if (!started || (!pendingInputs.isEmpty() && checkBackpressure())) {
             return false;
         }
         PendingInput pending = pendingInputs.poll();
@@ -272,7 +280,7 @@ final class SourceTask {
             context.reportInputArrived();
         }
         long previousWatermark = getSentWatermark();
-        if (unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
+        if (started && unopenedShardCount == 0 && !closed && barriers.takeBarrier(findWatermark(partitions))) {
             router.flushRecords();
             stopwatch.startBarrier(previousWatermark, getSentWatermark());
             context.getShuffle().sendBarrier(ROUND, getSentWatermark());
@@ -410,7 +418,7 @@ final class SourceTask {
         /** A response of one slice, as in a steady state, does not wait for the scheduler. */
         private void readInput(FetchedInput input) {
             decoding = true;
-            if (decodeSlice(input)) {
+            if (!started || decodeSlice(input)) {
                 pendingInputs.add(new PendingInput(this, input));
                 context.scheduleDecoding();
             }

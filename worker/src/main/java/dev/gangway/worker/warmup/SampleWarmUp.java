@@ -1,15 +1,15 @@
 package dev.gangway.worker.warmup;
 
-import dev.gangway.runtime.Address;
-import dev.gangway.shuffle.Cells;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Environment;
 import dev.gangway.runtime.EventLoop;
 import dev.gangway.runtime.Network;
 import dev.gangway.runtime.inmemory.InMemoryNetwork;
+import dev.gangway.shuffle.Cells;
 import dev.gangway.shuffle.ShuffleTransport;
 import dev.gangway.worker.log.LogClient;
 import dev.gangway.worker.task.LoopServices;

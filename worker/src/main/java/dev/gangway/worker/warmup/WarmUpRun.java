@@ -70,7 +70,7 @@ final class WarmUpRun {
     private Member prepareMember(LoopServices services, ReplicaStore state, Deployment deployment, int memberIndex) {
         List<KeyGroupReplica> replicas = state.acquireReplicas(deployment, memberIndex, Set.of());
         GroupMember tasks = new GroupMember(services, deployment, memberIndex, replicas, this::handleReport);
-        tasks.startRestore();
+        tasks.startReading();
         return new Member(services, state, tasks);
     }
 

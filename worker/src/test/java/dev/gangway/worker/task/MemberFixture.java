@@ -86,12 +86,14 @@ final class MemberFixture {
                 log,
                 TaskPolicy.DEFAULT,
                 MemoryAccount.createRoot(1 << 28));
-        return new GroupMember(
+        GroupMember member = new GroupMember(
                 services,
                 deployment,
                 memberIndex,
                 new ReplicaStore(services.memory()).acquireReplicas(deployment, memberIndex, Set.of()),
                 reports::add);
+        member.startReading();
+        return member;
     }
 
     /** Member 0 reads the input. The job has no commit. */
