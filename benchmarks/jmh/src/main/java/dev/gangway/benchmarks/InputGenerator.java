@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.gangway.benchmarks.Workload.Option;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.log.RecordBatches;
+import dev.gangway.protocol.registry.SchemaPrefix;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -49,7 +51,7 @@ final class InputGenerator {
             MemoryRecordsBuilder builder =
                     MemoryRecords.builder(batch.clear(), compression, TimestampType.CREATE_TIME, nextOffset);
             for (int index = first; index < Math.min(eventCount, first + RECORDS_PER_BATCH); index++) {
-                generateValue(appendTimeMs - delayMs - random.nextInt(20));
+                generateValue(appendTimeMs - delayMs - random.nextInt(20), first / RECORDS_PER_BATCH % 2 == 1);
                 builder.append(0, null, ByteBuffer.wrap(value.getArray(), 0, value.getLength()));
                 nextOffset++;
             }
@@ -60,7 +62,7 @@ final class InputGenerator {
         return batches;
     }
 
-    private void generateValue(long eventTimeMs) {
+    private void generateValue(long eventTimeMs, boolean isOddBatch) {
         long sequence = nextOffset - (random.nextInt(100) == 0 ? random.nextInt(workload.eventsPerMs() * 30_000) : 0);
         UUID id = new UUID(sequence * 0x9E3779B97F4A7C15L, sequence * 0xBF58476D1CE4E5B9L);
         long cardRank = workload.hasOption(Option.HOT_CARD) && random.nextBoolean()
@@ -72,10 +74,23 @@ final class InputGenerator {
         int amount = random.nextInt(50_000);
         value.clear();
         if (workload.hasOption(Option.JSON)) {
-            String json = "{\"event_id\":\"" + id + "\",\"card_id\":" + (cardText == null ? card : '"' + cardText + '"')
-                    + ",\"merchant_id\":" + merchant + ",\"amount_cents\":" + amount + ",\"event_time\":" + eventTimeMs;
-            value.writeBytes((json + "}").getBytes(UTF_8));
+            String cardMember = "\"card_id\":" + (cardText == null ? card : '"' + cardText + '"');
+            String paymentMembers = "\"merchant_id\":" + merchant + ",\"amount_cents\":"
+                    + BigDecimal.valueOf(amount, workload.hasOption(Option.DECIMAL) ? 2 : 0) + ",\"event_time\":"
+                    + eventTimeMs;
+            String members = workload.hasOption(Option.NESTED)
+                    ? "\"card\":{" + cardMember + "},\"payment\":{" + paymentMembers + "}"
+                    : cardMember + "," + paymentMembers;
+            value.writeBytes(("{\"event_id\":\"" + id + "\"," + members + "}").getBytes(UTF_8));
             return;
+        }
+        boolean isOtherVersion = isOddBatch && workload.hasOption(Option.REGISTRY);
+        if (workload.hasOption(Option.REGISTRY)) {
+            value.writeBytes(SchemaPrefix.addPrefix(
+                    isOtherVersion ? InputSchemas.OTHER_SCHEMA_ID : InputSchemas.JOB_SCHEMA_ID, new byte[0]));
+        }
+        if (isOtherVersion) {
+            writeString("online");
         }
         if (workload.hasOption(Option.STRING_IDS)) {
             writeString(id.toString());
@@ -88,9 +103,18 @@ final class InputGenerator {
         } else {
             writeString(cardText);
         }
-        value.writeZigzag(merchant);
-        value.writeZigzag(amount);
+        if (!isOtherVersion) {
+            value.writeZigzag(merchant);
+        }
+        if (workload.hasOption(Option.DECIMAL)) {
+            value.writeAvroDecimal(amount);
+        } else {
+            value.writeZigzag(amount);
+        }
         value.writeZigzag(eventTimeMs);
+        if (isOtherVersion) {
+            value.writeZigzag(merchant);
+        }
     }
 
     private void writeString(String text) {

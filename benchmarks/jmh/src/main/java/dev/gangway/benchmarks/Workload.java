@@ -1,9 +1,10 @@
 package dev.gangway.benchmarks;
 
-import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.operators.stage.KeyGroupState;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.ExpressionParser;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.protocol.job.WindowRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,6 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
     private static final double CLUSTER_EVENTS_PER_MS = 2000;
     private static final int BACKFILL_BARRIER_EVENTS = 85_000;
     private static final long WINDOW_SIZE_MS = 60_000;
-    private static final String SCHEMA = """
-            {"type": "record", "name": "Authorization", "fields": [
-              {"name": "event_id", "type": %s}, {"name": "card_id", "type": %s}, {"name": "merchant_id", "type": "long"},
-              {"name": "amount_cents", "type": "long"}, {"name": "event_time", "type": "long"}]}""";
 
     /** A deviation from the standard load. */
     public enum Option {
@@ -32,6 +29,12 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         /** 19 characters that are not a number. */
         STRING_CARDS,
         JSON,
+        /** Every field but the id is in a nested record. */
+        NESTED,
+        /** The amount has two decimal places. */
+        DECIMAL,
+        /** Values have a schema id. Every second batch has another version, whose fields differ in order and type. */
+        REGISTRY,
         /** Both stages emit every window, with a slide of 10 s. */
         EVERY_WINDOW,
         GZIP,
@@ -111,23 +114,36 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
     }
 
     JobSpec createJob() {
-        String schema = SCHEMA.formatted(
-                hasOption(Option.STRING_IDS) ? "\"string\"" : "{\"type\": \"fixed\", \"name\": \"Id\", \"size\": 16}",
-                hasOption(Option.STRING_CARDS) ? "\"string\"" : "\"long\"");
+        InputSchemas schemas = new InputSchemas(this);
         JobSpec.Format format = hasOption(Option.JSON) ? JobSpec.Format.JSON : JobSpec.Format.AVRO;
         JobSpec.Mode mode = hasOption(Option.BACKFILL) ? JobSpec.Mode.BACKFILL : JobSpec.Mode.LIVE;
         long retentionMs = WINDOW_SIZE_MS * getFactor(Option.RETENTION_10X);
-        return new JobSpec(
+        JobSpec job = new JobSpec(
                 "benchmark",
                 1,
                 1,
                 keyGroupCount,
-                new SourceBuilder("input", format).setSchema(schema).setEventTimeField("event_time").setMaxOutOfOrdernessMs(50).setFailoverTimeoutMs(45_000).setMode(mode).setStartFromMs(0).buildSource(),
+                new SourceBuilder("input", format)
+                        .setSchema(schemas.buildJobSchema())
+                        .setEventTimeField(findPath("event_time"))
+                        .setMaxOutOfOrdernessMs(50)
+                        .setFailoverTimeoutMs(45_000)
+                        .setMode(mode)
+                        .setStartFromMs(0)
+                        .buildSource(),
                 hasOption(Option.NO_DEDUPLICATION) ? null : new JobSpec.Deduplicate("event_id", retentionMs, "unique"),
                 hasOption(Option.NO_WINDOWS)
                         ? List.of()
                         : List.of(createWindow(1, "card_id", 1), createWindow(2, "merchant_id", 100)),
                 "exceptions");
+        return hasOption(Option.REGISTRY)
+                ? job.replaceDecoding(Decoding.CURRENT.replaceRegistry(schemas.createRegistry()))
+                : job;
+    }
+
+    /** The name by which the job selects {@code field}. */
+    private String findPath(String field) {
+        return hasOption(Option.NESTED) ? (field.equals("card_id") ? "card." : "payment.") + field : field;
     }
 
     private JobSpec.Window createWindow(int stageId, String keyField, long slideMs) {
@@ -135,27 +151,29 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         boolean everyWindow = hasOption(Option.EVERY_WINDOW);
         return new JobSpec.Window(
                 stageId,
-                keyField,
+                findPath(keyField),
                 List.of(sizeMs / 6, sizeMs),
                 List.of("count_10s", "count_60s"),
                 everyWindow ? 10_000 : slideMs,
                 everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
                 keyField,
                 keyField.equals("card_id")
-                        ? createRules("merchant_id")
-                        : hasOption(Option.PLAIN_MERCHANTS) ? WindowRules.NONE : createRules("card_id"));
+                        ? createRules(findPath("merchant_id"))
+                        : hasOption(Option.PLAIN_MERCHANTS) ? WindowRules.NONE : createRules(findPath("card_id")));
     }
 
     private WindowRules createRules(String otherKeyField) {
+        String amount = findPath("amount_cents");
+        Integer scale = hasOption(Option.DECIMAL) ? 2 : 0;
         List<WindowRules.Aggregate> aggregates = new ArrayList<>();
         if (hasOption(Option.SUM)) {
-            aggregates.add(new WindowRules.Aggregate("sum", WindowRules.Function.SUM, "amount_cents", null, null));
+            aggregates.add(new WindowRules.Aggregate("sum", WindowRules.Function.SUM, amount, scale, null));
         }
         if (hasOption(Option.MIN)) {
-            aggregates.add(new WindowRules.Aggregate("min", WindowRules.Function.MIN, "amount_cents", null, null));
+            aggregates.add(new WindowRules.Aggregate("min", WindowRules.Function.MIN, amount, scale, null));
         }
         if (hasOption(Option.MAX)) {
-            aggregates.add(new WindowRules.Aggregate("max", WindowRules.Function.MAX, "amount_cents", null, null));
+            aggregates.add(new WindowRules.Aggregate("max", WindowRules.Function.MAX, amount, scale, null));
         }
         if (hasOption(Option.DISTINCT)) {
             aggregates.add(new WindowRules.Aggregate(
@@ -164,10 +182,12 @@ public record Workload(int eventsPerMs, int keyGroupCount, Set<Option> options) 
         boolean filters = hasOption(Option.FILTERS);
         return new WindowRules(
                 hasOption(Option.COMPOSITE) ? List.of(otherKeyField) : List.of(),
-                filters ? ExpressionParser.parseCondition("amount_cents >= 0 AND merchant_id <> -1") : null,
+                filters
+                        ? ExpressionParser.parseCondition(amount + " >= 0 AND " + findPath("merchant_id") + " <> -1")
+                        : null,
                 aggregates,
                 filters ? ExpressionParser.parseCondition("count_60s > 0") : null,
-                hasOption(Option.INCLUDE) ? List.of("event_id", "amount_cents") : List.of());
+                hasOption(Option.INCLUDE) ? List.of("event_id", amount) : List.of());
     }
 
     private int getFactor(Option option) {

@@ -69,10 +69,13 @@ final class StageRun {
                             + KeyGroupRun.BUFFER_BYTES
                             + BlockQueue.MAX_BYTES)
                     .toArray();
-            Arrays.parallelPrefix(memoryBytes, Long::sum);
-            int fittingCount = (int) Arrays.stream(memoryBytes)
-                    .filter(totalBytes -> totalBytes <= resources.memoryBytes())
-                    .count();
+            int fittingCount = 0;
+            for (long totalBytes = 0; fittingCount < memoryBytes.length; fittingCount++) {
+                totalBytes += memoryBytes[fittingCount];
+                if (totalBytes > resources.memoryBytes()) {
+                    break;
+                }
+            }
             if (fittingCount == keyGroups.size()) {
                 streamRows(keyGroups, output);
             } else {

@@ -85,11 +85,8 @@ public final class ByteWriter {
 
     /** Writes the length and the shortest big-endian two's complement form of {@code unscaled}, as an Avro decimal has. */
     public void writeAvroDecimal(long unscaled) {
-        int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63))) / Byte.SIZE + 1;
         ensureRemaining(1 + Long.BYTES);
-        array[length] = (byte) (2 * byteCount);
-        Bytes.putLongBigEndian(array, length + 1, unscaled << (Long.SIZE - Byte.SIZE * byteCount));
-        length += 1 + byteCount;
+        length = Decimals.putAvroDecimal(array, length, unscaled);
     }
 
     private void ensureRemaining(int byteCount) {

@@ -1,6 +1,6 @@
 package dev.gangway.operators.format;
 
-/** Writes the decimal text of a number, 8 digits at a time. */
+/** Writes the decimal text of a number, 8 digits at a time, or its Avro decimal. */
 final class Decimals {
     /** What {@link #putDecimal} may write, with its padding. */
     static final int MAX_BYTES = 1 + 3 * Long.BYTES;
@@ -37,6 +37,14 @@ final class Decimals {
         }
         array[point] = '.';
         return point + 1 + scale;
+    }
+
+    /** See {@link ByteWriter#writeAvroDecimal}. It overwrites 9 bytes, and returns the offset after the datum. */
+    static int putAvroDecimal(byte[] array, int offset, long unscaled) {
+        int byteCount = Math.max(1, Bits.countHighBits(Bits.markSignificantBytes(Bytes.encodeZigzag(unscaled))));
+        array[offset] = (byte) (2 * byteCount);
+        Bytes.putLongBigEndian(array, offset + 1, unscaled << (Long.SIZE - Byte.SIZE * byteCount));
+        return offset + 1 + byteCount;
     }
 
     private static int putLargeDecimal(byte[] array, int offset, long value) {

@@ -28,26 +28,24 @@ final class JsonRuleRowEncoder extends RuleRowEncoder {
     }
 
     @Override
-    void writeLong(int fieldIndex, long value, ByteWriter row) {
+    void writeResults(int fieldIndex, long windowEnd, RowResults results, ByteWriter row) {
         row.writeBytes(prefixes[fieldIndex]);
-        row.writeDecimal(value);
+        row.writeDecimal(windowEnd);
+        for (int index = 0; index < results.lowWords.length; index++) {
+            row.writeBytes(prefixes[fieldIndex + 1 + index]);
+            if (results.isNull(index)) {
+                row.writeBytes(NULL);
+            } else if (results.isWide(index)) {
+                row.writeBytes(results.toWideDecimal(index).toPlainString().getBytes(UTF_8));
+            } else {
+                row.writeDecimal(results.lowWords[index], results.getScale(index));
+            }
+        }
     }
 
     @Override
     void writeNull(int fieldIndex, ByteWriter row) {
         writeIncluded(fieldIndex, NULL, 0, NULL.length, row);
-    }
-
-    @Override
-    void writeNumber(int fieldIndex, RowLayout.Result result, FieldValue value, ByteWriter row) {
-        long unscaled = value.toUnscaled(result.scale());
-        if (unscaled != FieldValue.NO_NUMBER) {
-            row.writeBytes(prefixes[fieldIndex]);
-            row.writeDecimal(unscaled, result.scale());
-        } else {
-            byte[] text = value.toBigDecimal().toPlainString().getBytes(UTF_8);
-            writeIncluded(fieldIndex, text, 0, text.length, row);
-        }
     }
 
     @Override

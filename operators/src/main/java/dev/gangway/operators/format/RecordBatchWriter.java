@@ -47,6 +47,11 @@ public final class RecordBatchWriter {
     private long maxTimestampMs;
     private int recordCount;
 
+    /** The offsets of the current short record, and of its value's length. */
+    private int shortRowStart;
+
+    private int shortValuePrefix;
+
     public RecordBatchWriter() {
         this(0);
     }
@@ -125,24 +130,40 @@ public final class RecordBatchWriter {
      * byte. Appends nothing and returns false if the row is longer.
      */
     public boolean appendShortAvroRow(long key, long windowEnd, long[] counts, int countsOffset, int countsEnd) {
-        int start = reserveRecord(MAX_COUNT_ROW_BYTES);
+        int position = startShortAvroRow(key);
         byte[] array = batch.getArray();
-        int keyPrefix = putRecordHeader(array, start + 1, 2 * recordCount);
-        int valuePrefix = Decimals.putDecimal(array, keyPrefix + 1, key);
-        int position = Bytes.putPaddedVarint(array, valuePrefix + 1, Bytes.encodeZigzag(key));
         position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(windowEnd));
         for (int index = countsOffset; index < countsEnd; index++) {
             position = Bytes.putPaddedVarint(array, position, Bytes.encodeZigzag(counts[index]));
         }
-        if (position - start > MAX_SHORT_LENGTH) {
-            batch.truncate(start);
+        return finishShortAvroRow(position);
+    }
+
+    /** Writes a record up to the key field of its value, and returns the offset of the next field in {@link #getArray}. */
+    int startShortAvroRow(long key) {
+        shortRowStart = reserveRecord(MAX_COUNT_ROW_BYTES);
+        byte[] array = batch.getArray();
+        int keyPrefix = putRecordHeader(array, shortRowStart + 1, 2 * recordCount);
+        shortValuePrefix = Decimals.putDecimal(array, keyPrefix + 1, key);
+        array[keyPrefix] = (byte) (2 * (shortValuePrefix - keyPrefix - 1));
+        return Bytes.putPaddedVarint(array, shortValuePrefix + 1, Bytes.encodeZigzag(key));
+    }
+
+    byte[] getArray() {
+        return batch.getArray();
+    }
+
+    /** Discards the record and returns false if it is not short. */
+    boolean finishShortAvroRow(int valueEnd) {
+        if (valueEnd - shortRowStart > MAX_SHORT_LENGTH) {
+            batch.truncate(shortRowStart);
             return false;
         }
-        array[start] = (byte) (2 * (position - start));
-        array[keyPrefix] = (byte) (2 * (valuePrefix - keyPrefix - 1));
-        array[valuePrefix] = (byte) (2 * (position - valuePrefix - 1));
-        array[position] = NO_HEADERS;
-        batch.truncate(position + 1);
+        byte[] array = batch.getArray();
+        array[shortRowStart] = (byte) (2 * (valueEnd - shortRowStart));
+        array[shortValuePrefix] = (byte) (2 * (valueEnd - shortValuePrefix - 1));
+        array[valueEnd] = NO_HEADERS;
+        batch.truncate(valueEnd + 1);
         recordCount++;
         return true;
     }

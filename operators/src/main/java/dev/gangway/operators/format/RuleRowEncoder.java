@@ -5,13 +5,11 @@ import dev.gangway.protocol.job.RowLayout;
 
 /** Encodes the rows of a window stage with {@link WindowRules}, as its {@link RowLayout} defines them. */
 public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRuleRowEncoder {
-    private final RowLayout.Result[] results;
     private final Key[] keyParts;
     private final int includedCount;
     private final ByteWriter compositeContent = new ByteWriter(32);
 
     RuleRowEncoder(RowLayout layout) {
-        results = layout.results().toArray(RowLayout.Result[]::new);
         keyParts = layout.keyFields().stream().map(field -> new Key()).toArray(Key[]::new);
         includedCount = layout.includedFields().size();
     }
@@ -48,22 +46,13 @@ public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRule
      *
      * @param included has the output of {@link FieldValue#writeEncoding} for each included field
      */
-    public final void writeValue(Key key, long windowEnd, FieldValue[] values, ByteReader included, ByteWriter row) {
+    public final void writeValue(Key key, long windowEnd, RowResults results, ByteReader included, ByteWriter row) {
         int fieldIndex = 0;
         for (Key part : keyParts) {
             writeKeyPart(fieldIndex++, keyParts.length == 1 ? key : part, row);
         }
-        writeLong(fieldIndex++, windowEnd, row);
-        for (int index = 0; index < results.length; index++) {
-            RowLayout.Result result = results[index];
-            if (values[index].getType() == FieldValue.Type.NULL) {
-                writeNull(fieldIndex++, row);
-            } else if (result.function().readsNumber()) {
-                writeNumber(fieldIndex++, result, values[index], row);
-            } else {
-                writeLong(fieldIndex++, values[index].toUnscaled(0), row);
-            }
-        }
+        writeResults(fieldIndex, windowEnd, results, row);
+        fieldIndex += 1 + results.lowWords.length;
         for (int index = 0; index < includedCount; index++) {
             int length = (int) included.readVarint() - 1;
             if (length < 0) {
@@ -75,14 +64,22 @@ public abstract sealed class RuleRowEncoder permits AvroRuleRowEncoder, JsonRule
         endRow(row);
     }
 
+    /**
+     * Appends a whole record in the manner of {@link RecordBatchWriter#appendShortAvroRow}, or else returns false.
+     *
+     * @param keyOffset the start of the key's words
+     */
+    public boolean appendShortRow(
+            long[] words, int keyOffset, long windowEnd, RowResults results, RecordBatchWriter batches) {
+        return false;
+    }
+
     abstract void writeKeyPart(int fieldIndex, Key part, ByteWriter row);
 
-    abstract void writeLong(int fieldIndex, long value, ByteWriter row);
+    /** {@code fieldIndex} is that of the window end, which the results follow. */
+    abstract void writeResults(int fieldIndex, long windowEnd, RowResults results, ByteWriter row);
 
     abstract void writeNull(int fieldIndex, ByteWriter row);
-
-    /** {@code value} has the scale of {@code result}. */
-    abstract void writeNumber(int fieldIndex, RowLayout.Result result, FieldValue value, ByteWriter row);
 
     abstract void writeIncluded(int fieldIndex, byte[] encoding, int offset, int length, ByteWriter row);
 

@@ -1,12 +1,12 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.FieldValue;
+import dev.gangway.operators.format.RowResults;
 
 /**
  * One aggregate of one key group. It owns {@link #getWordCount} longs of each key's record, from {@code offset} of
  * {@code words}, which are 0 in a new record. An entry has one long for it, the {@code value}.
  *
- * <p>An invertible aggregate implements {@link #addValue}. Any other implements {@link #observeValue} and {@link
+ * <p>An invertible aggregate implements {@link #addValue} and {@link #addToAllSizes}. Any other implements {@link #observeValue} and {@link
  * #clearWords}, and is rebuilt from the entries after an undo.
  */
 interface Accumulator {
@@ -14,6 +14,9 @@ interface Accumulator {
 
     /** Adds {@code value} to the window of one size {@code factor} times. A negative factor removes it. */
     default void addValue(long[] words, int offset, int sizeIndex, long value, long factor) {}
+
+    /** Adds {@code value} once to the window of each size. */
+    default void addToAllSizes(long[] words, int offset, long value) {}
 
     /**
      * Adds {@code value} to every window that starts at or before {@code eventTime}.
@@ -30,5 +33,6 @@ interface Accumulator {
     /** Drops the observed values, and frees their memory. */
     default void clearWords(long[] words, int offset) {}
 
-    void readResult(long[] words, int offset, int sizeIndex, long windowStart, FieldValue result);
+    /** Stores the result of each size, from the index {@code firstResult} on. */
+    void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult);
 }

@@ -1,8 +1,8 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.FieldValue;
 import dev.gangway.operators.format.Key;
+import dev.gangway.operators.format.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  * each of them, its values. {@link SlidingWindow} adds and removes those wherever it adds and removes a count.
  */
 final class AggregateTable {
-    private static final int CACHE_LINE_WORDS = 8;
+    /** Most pairs are inserted and removed once, and both take a probe to the end of the cluster. Half the load keeps that short. */
+    private static final int PAIR_SLOT_WEIGHT = 2;
 
     private final EntryBatch pairBatch = WindowScratch.getCurrent().pairBatch;
     private final long[] sizesMs;
@@ -45,21 +46,20 @@ final class AggregateTable {
 
     private long minEventTime = Long.MIN_VALUE;
 
-    AggregateTable(JobSpec.Window window, RowLayout layout, long[] sizesMs, MemoryAccount memory) {
+    AggregateTable(JobSpec.Window window, long[] sizesMs, MemoryAccount memory) {
         this.sizesMs = sizesMs;
         slide = new Slide(window.slideMs());
         pairs = new CountRecords(sizesMs.length, memory);
-        pairIndex = new KeyIndex(pairs, memory);
+        pairIndex = new KeyIndex(pairs, memory, PAIR_SLOT_WEIGHT);
         List<WindowRules.Aggregate> aggregates = window.rules().aggregates();
         accumulators = new Accumulator[aggregates.size()];
         wordIndexes = new int[aggregates.size()];
         int wordCount = 0;
         for (int index = 0; index < accumulators.length; index++) {
-            int scale = layout.getScale(window, index);
             accumulators[index] = switch (aggregates.get(index).function()) {
-                case COUNT, SUM -> new SumAccumulator(sizesMs.length, scale);
-                case MIN -> new MaximumAccumulator(-1, scale, memory);
-                case MAX -> new MaximumAccumulator(1, scale, memory);
+                case COUNT, SUM -> new SumAccumulator(sizesMs.length);
+                case MIN -> new MaximumAccumulator(-1, sizesMs, memory);
+                case MAX -> new MaximumAccumulator(1, sizesMs, memory);
                 case COUNT_DISTINCT -> new DistinctAccumulator(sizesMs.length, pairs);
             };
             wordIndexes[index] = CountRecords.getCountField(sizesMs.length) + wordCount;
@@ -104,14 +104,11 @@ final class AggregateTable {
         for (int index : distinctIndexes) {
             acquirePairs(entries, array, index, values);
         }
-        prefetchRecords(entries.addresses, entries.entryCount);
     }
 
-    /** The index has loaded the first and the last cache line of each record. */
-    private void prefetchRecords(int[] addresses, int addressCount) {
-        for (int field = CACHE_LINE_WORDS; field < records.getKeyField(); field += CACHE_LINE_WORDS) {
-            records.prefetchField(addresses, addressCount, field);
-        }
+    /** Like {@link #prefetchExpiry}, for adding the entries, and for their rows. */
+    void prefetchAddition(WindowLog.Cursor cursor, int[] addresses, int addressCount) {
+        records.prefetchAllFields(addresses, addressCount);
         long sum = 0;
         for (int index : observingIndexes) {
             for (int entry = 0; entry < addressCount; entry++) {
@@ -121,6 +118,9 @@ final class AggregateTable {
             }
         }
         prefetchSum = sum;
+        for (int index : distinctIndexes) {
+            pairs.prefetchRecords(addresses, cursor.peekPairs(index, addressCount, addresses));
+        }
     }
 
     /** Loads what the expiry of the next {@code entryCount} entries of {@code cursor} updates, and overwrites their {@code addresses}. */
@@ -128,7 +128,9 @@ final class AggregateTable {
         if (addsValues()) {
             int last = invertibleIndexes[invertibleIndexes.length - 1];
             int lastField = wordIndexes[last] + accumulators[last].getWordCount() - 1;
-            for (int field = lastField; field > CountRecords.getCountField(sizeIndex); field -= CACHE_LINE_WORDS) {
+            for (int field = lastField;
+                    field > CountRecords.getCountField(sizeIndex);
+                    field -= CountRecords.CACHE_LINE_WORDS) {
                 records.prefetchField(addresses, entryCount, field);
             }
         }
@@ -182,6 +184,13 @@ final class AggregateTable {
         }
     }
 
+    /** Removes a reference from the pairs of the {@code entryCount} entries that {@code cursor} has peeked. */
+    void releaseValues(WindowLog.Cursor cursor, int entryCount) {
+        for (int index : distinctIndexes) {
+            pairIndex.releaseRecords(pairBatch, cursor.peekPairs(index, entryCount, pairBatch.addresses));
+        }
+    }
+
     void finishRelease() {
         pairIndex.releaseRecords(pairBatch, releasedPairCount);
         releasedPairCount = 0;
@@ -198,8 +207,10 @@ final class AggregateTable {
 
     /** Adds an on-time entry to every size. */
     void addNewEntry(int address, long time, long[] values) {
-        for (int sizeIndex = 0; sizeIndex < sizesMs.length && addsValues(); sizeIndex++) {
-            addValues(address, sizeIndex, values, 0, 1);
+        long[] words = records.getWords(address);
+        for (int index : invertibleIndexes) {
+            accumulators[index].addToAllSizes(
+                    words, RecordPages.getOffset(address) + wordIndexes[index], values[index]);
         }
         if (observesValues()) {
             observeValues(address, time, values, 0);
@@ -239,20 +250,13 @@ final class AggregateTable {
     }
 
     /** Reads a record in the order of {@link RowLayout#results}. */
-    void readResults(long[] words, int record, long windowEnd, FieldValue[] results) {
-        int resultIndex = 0;
+    void readResults(long[] words, int record, long windowEnd, RowResults results) {
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-            results[resultIndex++].setNumber(words[record + CountRecords.getCountField(sizeIndex)], 0);
+            results.lowWords[sizeIndex] = words[record + CountRecords.getCountField(sizeIndex)];
         }
         for (int index = 0; index < accumulators.length; index++) {
-            for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
-                accumulators[index].readResult(
-                        words,
-                        record + wordIndexes[index],
-                        sizeIndex,
-                        windowEnd - sizesMs[sizeIndex],
-                        results[resultIndex++]);
-            }
+            accumulators[index].readResults(
+                    words, record + wordIndexes[index], windowEnd, results, (1 + index) * sizesMs.length);
         }
     }
 }

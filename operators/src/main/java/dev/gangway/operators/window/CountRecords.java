@@ -1,7 +1,6 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.state.MemoryAccount;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * window size; the words of the {@link AggregateTable}; the key's words.
  */
 final class CountRecords {
+    static final int CACHE_LINE_WORDS = 8;
+
     private static final long MARK_FLAG = Long.MIN_VALUE;
 
     private final RecordPages pages;
@@ -44,10 +45,6 @@ final class CountRecords {
         return 1 + sizeIndex;
     }
 
-    int getKeyField() {
-        return keyField;
-    }
-
     /** The array in which the record starts at {@link RecordPages#getOffset}. */
     long[] getWords(int address) {
         return pages.getWords(address);
@@ -62,7 +59,7 @@ final class CountRecords {
         prefetchSum = sum;
     }
 
-    /** Loads each record up to the first word of its key. */
+    /** Loads the first word of each record, and that of its key. */
     void prefetchRecords(int[] addresses, int addressCount) {
 
         long sum = 0;
@@ -72,6 +69,14 @@ final class CountRecords {
             sum += words[offset] + words[offset + keyField];
         }
         prefetchSum = sum;
+    }
+
+    /** Loads each record up to the first word of its key. */
+    void prefetchAllFields(int[] addresses, int addressCount) {
+        prefetchRecords(addresses, addressCount);
+        for (int field = CACHE_LINE_WORDS; field < keyField; field += CACHE_LINE_WORDS) {
+            prefetchField(addresses, addressCount, field);
+        }
     }
 
     /** Returns the address of a new record without references, whose counts are 0. */
@@ -92,9 +97,13 @@ final class CountRecords {
     boolean hasKey(int address, long[] key, int keyStart, int keyEnd) {
         long[] words = pages.getWords(address);
         int offset = RecordPages.getOffset(address) + keyField;
-        return words[offset] == key[keyStart]
-                && (keyEnd - keyStart == 1
-                        || Arrays.equals(words, offset, offset + keyEnd - keyStart, key, keyStart, keyEnd));
+        // For a few words, this loop is faster than Arrays.equals.
+        for (int index = keyStart; index < keyEnd; index++) {
+            if (words[offset++] != key[index]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     int computeKeyHash(int address) {

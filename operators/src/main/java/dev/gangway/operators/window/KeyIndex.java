@@ -16,7 +16,11 @@ final class KeyIndex extends SegmentedHashTable {
     private long keyCount;
 
     KeyIndex(CountRecords records, MemoryAccount memory) {
-        super(memory);
+        this(records, memory, 1);
+    }
+
+    KeyIndex(CountRecords records, MemoryAccount memory, int slotWeight) {
+        super(memory, slotWeight);
         this.records = records;
     }
 
@@ -62,6 +66,7 @@ final class KeyIndex extends SegmentedHashTable {
             addresses[unusedCount] = address;
             unusedCount += 1 - Long.signum(records.addReferences(address, -1));
         }
+        records.prefetchAllFields(addresses, unusedCount);
         for (int index = 0; index < unusedCount; index++) {
             batch.hashes[index] = records.computeKeyHash(addresses[index]);
         }

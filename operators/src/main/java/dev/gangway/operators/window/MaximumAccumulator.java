@@ -1,6 +1,7 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.FieldValue;
+import dev.gangway.operators.format.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,16 +25,16 @@ final class MaximumAccumulator implements Accumulator {
     private static final long[] NO_WORDS = new long[0];
 
     private final int sign;
-    private final int scale;
+    private final long[] sizesMs;
     private final MemoryAccount memory;
     private final RecordPages pages;
     private final List<long[]> largeQueues = new ArrayList<>();
     private final BitSet usedLargeQueues = new BitSet();
 
     /** {@code sign} is -1 for a minimum, and otherwise 1. */
-    MaximumAccumulator(int sign, int scale, MemoryAccount memory) {
+    MaximumAccumulator(int sign, long[] sizesMs, MemoryAccount memory) {
         this.sign = sign;
-        this.scale = scale;
+        this.sizesMs = sizesMs;
         this.memory = memory;
         pages = new RecordPages(memory);
     }
@@ -106,15 +107,15 @@ final class MaximumAccumulator implements Accumulator {
     }
 
     @Override
-    public void readResult(long[] words, int offset, int sizeIndex, long windowStart, FieldValue result) {
+    public void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult) {
         long[] queue = getArray(words[offset + 1], words);
         int header = getHeaderOffset(words[offset + 1], offset);
+        int start = getStart(queue, header);
         int end = getEnd(queue, header);
-        int index = findFirstAt(queue, header, getStart(queue, header), end, windowStart);
-        if (index < end) {
-            result.setNumber(sign * getValue(queue, header, index), scale);
-        } else {
-            result.setType(FieldValue.Type.NULL);
+        for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {
+            int index = findFirstAt(queue, header, start, end, windowEnd - sizesMs[sizeIndex]);
+            results.lowWords[firstResult + sizeIndex] =
+                    index < end ? sign * getValue(queue, header, index) : FieldValue.NO_NUMBER;
         }
     }
 

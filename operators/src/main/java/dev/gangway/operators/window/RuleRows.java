@@ -6,16 +6,22 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.FieldValue;
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.format.RecordBatchWriter;
+import dev.gangway.operators.format.RowResults;
 import dev.gangway.operators.format.RuleRowEncoder;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.RowLayout;
+import java.util.Arrays;
 
 /** Computes the results of a key's row in a stage with {@link WindowRules}, and writes it if it satisfies {@code having}. */
 final class RuleRows implements RecordBatchWriter.RowContent {
     private final AggregateTable aggregates;
     private final RuleRowEncoder encoder;
     private final Condition having;
-    private final FieldValue[] results;
+    private final RowResults results;
+
+    /** The arguments of {@link #having}; empty if the stage has no such condition. */
+    private final FieldValue[] resultValues;
+
     private final Key key = new Key();
     private long windowEnd;
 
@@ -28,14 +34,23 @@ final class RuleRows implements RecordBatchWriter.RowContent {
         having = new Condition(
                 window.rules().having(),
                 layout.results().stream().map(RowLayout.Result::name).toList());
-        results = layout.results().stream().map(result -> new FieldValue()).toArray(FieldValue[]::new);
+        results = new RowResults(layout);
+        resultValues = new FieldValue
+                [window.rules().having() == null ? 0 : layout.results().size()];
+        Arrays.setAll(resultValues, index -> new FieldValue());
     }
 
     /** Returns whether it appended a row for the record at {@code record} of {@code words}. */
     boolean appendRow(long[] words, int record, int keyOffset, long rowWindowEnd, RecordBatchWriter batches) {
         aggregates.readResults(words, record, rowWindowEnd, results);
-        if (!having.isSatisfied(results)) {
+        for (int index = 0; index < resultValues.length; index++) {
+            results.copyResult(index, resultValues[index]);
+        }
+        if (!having.isSatisfied(resultValues)) {
             return false;
+        }
+        if (encoder.appendShortRow(words, keyOffset, rowWindowEnd, results, batches)) {
+            return true;
         }
         windowEnd = rowWindowEnd;
         key.setWords(words, keyOffset);

@@ -34,6 +34,9 @@ final class SlidingWindow {
     /** For each size, the number of entries from its expiry cursor on whose counts were prefetched. */
     private final int[] prefetchedCounts;
 
+    /** The same for the entries that are added next. They may have been appended several barriers ago. */
+    private int prefetchedAdditionCount;
+
     private long windowEnd;
     private long work;
 
@@ -139,7 +142,7 @@ final class SlidingWindow {
                 earliestLateTimes[sizeIndex] = lateEntries.findEventTime(windowStart);
             }
         }
-        int markedCount = addEntries(writeRows && eventCursor == null, scratch);
+        int markedCount = addEntries(writeRows && eventCursor == null, targetEnd, scratch);
         for (int index = 0; index < markedCount; index++) {
             records.writeRow(scratch.markedAddresses[index], windowEnd, scratch.rowWriter);
         }
@@ -217,9 +220,15 @@ final class SlidingWindow {
     }
 
     /** Returns the number of addresses that it marked and stored in {@link WindowScratch#markedAddresses}. */
-    private int addEntries(boolean mark, WindowScratch scratch) {
+    private int addEntries(boolean mark, long prefetchTime, WindowScratch scratch) {
         int markedCount = 0;
         for (; onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
+            if (aggregates != null && prefetchedAdditionCount-- == 0) {
+                int[] addresses = scratch.batch.prefetchAddresses;
+                int entryCount = onTimeCursor.peekAddresses(prefetchTime, addresses);
+                aggregates.prefetchAddition(onTimeCursor, addresses, entryCount);
+                prefetchedAdditionCount = entryCount - 1;
+            }
             int address = onTimeCursor.getAddress();
             records.addToAllCounts(address, Increments.getOnTimeCount(onTimeCursor.getIncrement()));
             if (aggregates != null) {

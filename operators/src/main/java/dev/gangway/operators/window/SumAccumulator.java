@@ -1,12 +1,9 @@
 package dev.gangway.operators.window;
 
-import dev.gangway.operators.format.FieldValue;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
+import dev.gangway.operators.format.RowResults;
 
 /** A sum or a filtered count: 128 bits for each size, low word first. An overflow would need 2^64 events in one window. */
-record SumAccumulator(int sizeCount, int scale) implements Accumulator {
+record SumAccumulator(int sizeCount) implements Accumulator {
     @Override
     public int getWordCount() {
         return 2 * sizeCount;
@@ -21,17 +18,17 @@ record SumAccumulator(int sizeCount, int scale) implements Accumulator {
     }
 
     @Override
-    public void readResult(long[] words, int offset, int sizeIndex, long windowStart, FieldValue result) {
-        long low = words[offset + 2 * sizeIndex];
-        long high = words[offset + 2 * sizeIndex + 1];
-        if (high == low >> (Long.SIZE - 1)) {
-            result.setNumber(low, scale);
-        } else {
-            byte[] bytes = ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(high)
-                    .putLong(low)
-                    .array();
-            result.setNumber(new BigDecimal(new BigInteger(bytes), scale));
+    public void addToAllSizes(long[] words, int offset, long value) {
+        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
+            addValue(words, offset, sizeIndex, value, 1);
+        }
+    }
+
+    @Override
+    public void readResults(long[] words, int offset, long windowEnd, RowResults results, int firstResult) {
+        for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
+            results.lowWords[firstResult + sizeIndex] = words[offset + 2 * sizeIndex];
+            results.highWords[firstResult + sizeIndex] = words[offset + 2 * sizeIndex + 1];
         }
     }
 }

@@ -90,7 +90,7 @@ public final class WindowKeyGroup implements DeferredState {
         CountRecords records;
         if (window.hasRules()) {
             RowLayout layout = RowLayout.createLayout(job, window);
-            AggregateTable table = new AggregateTable(window, layout, sizesMs, memory);
+            AggregateTable table = new AggregateTable(window, sizesMs, memory);
             records = table.getRecords();
             rowEncoder = null;
             ruleRows = new RuleRows(job, window, layout, table);

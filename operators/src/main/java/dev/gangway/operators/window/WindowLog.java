@@ -25,6 +25,7 @@ final class WindowLog extends EntryLog {
         private final long[] values;
         private long increment;
         private int address;
+        private int peekedEndOffset;
 
         private Cursor(WindowLog log) {
             super(log);
@@ -70,7 +71,8 @@ final class WindowLog extends EntryLog {
         int peekAddresses(long toTime, int[] addresses) {
             addresses[0] = address;
             int count = 1;
-            for (int offset = endOffset; offset < pageLength && count < addresses.length; ) {
+            int offset = endOffset;
+            while (offset < pageLength && count < addresses.length) {
                 long word = Bytes.getLong(array, offset);
                 boolean wide = isWide(word);
                 if ((wide ? Bytes.getLong(array, offset + Long.BYTES) : baseTime + (word >>> TIME_SHIFT)) >= toTime) {
@@ -79,6 +81,7 @@ final class WindowLog extends EntryLog {
                 addresses[count++] = (int) word;
                 offset += (wide ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
             }
+            peekedEndOffset = offset;
             return count;
         }
 
@@ -98,11 +101,10 @@ final class WindowLog extends EntryLog {
             return pairCount;
         }
 
-        /** Moves past the {@code count} entries that {@link #peekAddresses} returned. */
-        void skipEntries(int count) {
-            for (int index = 0; index < count; index++) {
-                moveToNext();
-            }
+        /** Moves past the entries that {@link #peekAddresses} has just returned. */
+        void skipPeekedEntries() {
+            endOffset = peekedEndOffset;
+            moveToNext();
         }
     }
 
@@ -197,14 +199,10 @@ final class WindowLog extends EntryLog {
     private void releaseRecords(long endPosition) {
         while (releaseCursor.getPosition() < endPosition) {
             int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, batch.addresses);
-            if (aggregates == null) {
-                releaseCursor.skipEntries(addressCount);
-            } else {
-                for (int index = 0; index < addressCount; index++, releaseCursor.moveToNext()) {
-                    aggregates.releaseValues(releaseCursor.readValues(), 0);
-                }
-                aggregates.finishRelease();
+            if (aggregates != null) {
+                aggregates.releaseValues(releaseCursor, addressCount);
             }
+            releaseCursor.skipPeekedEntries();
             keys.releaseRecords(batch, addressCount);
         }
     }

@@ -2,9 +2,12 @@ package dev.gangway.operators.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.operators.format.FieldValue;
+import dev.gangway.operators.format.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
+import dev.gangway.protocol.job.RowLayout;
+import dev.gangway.protocol.job.WindowRules;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -15,12 +18,14 @@ class MaximumAccumulatorTest {
     @Test
     void followsLongTrendsAndFreesItsMemory() {
         MemoryAccount memory = MemoryAccount.createUnlimited();
-        MaximumAccumulator accumulator = new MaximumAccumulator(1, 0, memory);
+        long[] sizesMs = new long[1];
+        MaximumAccumulator accumulator = new MaximumAccumulator(1, sizesMs, memory);
         Random random = new Random(1);
         long[] words = new long[accumulator.getWordCount()];
         long[] maximumByTime = new long[12_000];
         Arrays.fill(maximumByTime, Long.MIN_VALUE);
-        FieldValue result = new FieldValue();
+        RowResults results = new RowResults(
+                new RowLayout(List.of(), List.of(new RowLayout.Result("max", WindowRules.Function.MAX, 0)), List.of()));
         long peakBytes = 0;
         for (int time = 0; time < maximumByTime.length; time++) {
             for (int eventTime : new int[] {time, Math.max(0, time - random.nextInt(WINDOW_MS))}) {
@@ -29,8 +34,9 @@ class MaximumAccumulatorTest {
                 accumulator.observeValue(words, 0, eventTime, value, time - WINDOW_MS);
             }
             int windowStart = Math.max(0, time - random.nextInt(WINDOW_MS));
-            accumulator.readResult(words, 0, 0, windowStart, result);
-            assertThat(result.toUnscaled(0))
+            sizesMs[0] = time + 1L - windowStart;
+            accumulator.readResults(words, 0, time + 1L, results, 0);
+            assertThat(results.lowWords[0])
                     .isEqualTo(Arrays.stream(maximumByTime, windowStart, time + 1)
                             .max()
                             .orElseThrow());
