@@ -22,6 +22,11 @@ public interface EventLoop {
      */
     Timer scheduleTask(long delayNs, Runnable task);
 
+    /** Runs {@code task} after this loop's sockets have been polled once more, and the frames of that poll delivered. */
+    default void executeAfterReads(Runnable task) {
+        scheduleTask(0, task);
+    }
+
     RandomGenerator getRandom();
 
     /** A scheduled task. */

@@ -39,6 +39,7 @@ public final class FaultDetector {
 
     private final LocalNode node;
     private final PauseDetector pauses;
+    private final ReadBarrier readBarrier;
     private final FormerAddresses formerAddresses;
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new TreeMap<>();
@@ -68,6 +69,7 @@ public final class FaultDetector {
     public FaultDetector(LocalNode node) {
         this.node = node;
         pauses = new PauseDetector(node);
+        readBarrier = new ReadBarrier(node.getLoop());
         formerAddresses = new FormerAddresses(node, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
         startTimeMs = getTimeMs();
     }
@@ -77,7 +79,7 @@ public final class FaultDetector {
         if (storedTopology != null) {
             formerAddresses.addStoredNodes(storedTopology.nodes());
         }
-        pauses.runProbe();
+        pauses.runProbe(() -> readBarrier.awaitReads(() -> {}));
     }
 
     /** {@code previous} is this node as the coordinators had stored it. */
@@ -339,6 +341,10 @@ public final class FaultDetector {
     TopicFaults getTopic(int topicId) {
         TopicFaults topic = topicsById.get(topicId);
         return topic == null ? new TopicFaults() : topic;
+    }
+
+    public ReadBarrier getReadBarrier() {
+        return readBarrier;
     }
 
     long getTotalPauseMs() {

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * the socket buffers meanwhile.
  */
 final class PauseDetector {
-    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Below the smallest useful {@code max_out_of_orderness}, and above the scheduling jitter of a busy host. */
     private static final long THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -24,9 +24,11 @@ final class PauseDetector {
         lastRunNs = startNs;
     }
 
-    void runProbe() {
-        node.getLoop().scheduleTask(PROBE_INTERVAL_NS, this::runProbe);
+    /** {@code listener} runs with each probe. */
+    void runProbe(Runnable listener) {
+        node.getLoop().scheduleTask(PROBE_INTERVAL_NS, () -> runProbe(listener));
         getRunningTimeMs();
+        listener.run();
     }
 
     /** The time since the node's start, without its pauses. */

@@ -172,7 +172,7 @@ public final class ProducerMonitor {
             resumedProducerIds.add(producerId);
         }
         return RecordBatches.FAULT_REPORTS_FLAG
-                | RecordBatches.MEDIAN_POSITION_FLAG
+                | RecordBatches.READ_CLOCK_FLAG
                 | (covering ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
     }

@@ -7,7 +7,7 @@ import dev.gangway.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's read of an input shard. It waits while this node is being elected, and until the committed clock has reached the requested time, or a record has arrived. */
+/** A worker's read of an input shard. It waits while this node is being elected, and until the committed read clock has reached the requested time, or a record has arrived. */
 final class InputFetch implements WaitingRequests.Request {
     private final EventLoop loop;
     private final Shard shard;
@@ -31,10 +31,10 @@ final class InputFetch implements WaitingRequests.Request {
                 return false;
             }
             rejectRequest();
-        } else if (leader.getStore().getIndex().getClockMs() >= request.minClockMs()
+        } else if (findReadClockMs(leader) >= request.minClockMs()
                 || (request.untilFirstRecord() && hasUnreadRecord(leader.getStore()))) {
             cancelTimer();
-            InputRequests.fetchInput(leader, request, responder);
+            InputRequests.fetchInput(leader, request, findReadClockMs(leader), responder);
         } else {
             if (clockTimer == null) {
                 clockTimer = loop.scheduleTask(0, this::advanceClock);
@@ -42,6 +42,11 @@ final class InputFetch implements WaitingRequests.Request {
             return false;
         }
         return true;
+    }
+
+    private long findReadClockMs(Leader leader) {
+        InputWriter writer = shard.getInputWriter();
+        return writer == null ? leader.getStore().getIndex().getClockMs() : writer.getReadClockMs();
     }
 
     private boolean hasUnreadRecord(ShardStore store) {

@@ -32,19 +32,20 @@ final class InputRequests {
     static void fetchRows(Leader leader, LogRequest.FetchInput request, Responder responder) {
         leader.confirmLeadership(confirmed -> {
             if (confirmed) {
-                fetchPartitions(leader, request, true, responder);
+                fetchPartitions(leader, request, true, 0, responder);
             } else {
                 responder.sendNotLeader(request.shardId());
             }
         });
     }
 
-    static void fetchInput(Leader leader, LogRequest.FetchInput request, Responder responder) {
-        fetchPartitions(leader, request, false, responder);
+    /** {@code readClockMs} is {@link ReadClock#getCommittedMs}. */
+    static void fetchInput(Leader leader, LogRequest.FetchInput request, long readClockMs, Responder responder) {
+        fetchPartitions(leader, request, false, readClockMs, responder);
     }
 
     private static void fetchPartitions(
-            Leader leader, LogRequest.FetchInput request, boolean output, Responder responder) {
+            Leader leader, LogRequest.FetchInput request, boolean output, long readClockMs, Responder responder) {
         ShardStore store = leader.getStore();
         ShardIndex index = store.getIndex();
         for (LogRequest.InputPosition position : request.positions()) {
@@ -78,7 +79,7 @@ final class InputRequests {
             if (output) {
                 readRows(store, request, position, maxBytes, callback);
             } else {
-                readPartition(store, request.topicId(), position, maxBytes, callback);
+                readPartition(store, request.topicId(), position, maxBytes, readClockMs, callback);
             }
         }
     }
@@ -140,6 +141,7 @@ final class InputRequests {
             int topicId,
             LogRequest.InputPosition position,
             int maxBytes,
+            long readClockMs,
             Consumer<@Nullable PartitionData> callback) {
         ShardIndex index = store.getIndex();
         int ordinal = store.getState().getPartitions().findOrdinal(topicId, position.partition());
@@ -151,6 +153,7 @@ final class InputRequests {
             return;
         }
         long maxClockMs = Math.min(gapClockMs, index.limitClockMs(position.clockMs(), MAX_EVENTS_PER_PARTITION));
+        boolean reachesCommit = maxClockMs == index.getClockMs();
         List<LogEvent> events = index.findEvents(position.clockMs(), maxClockMs);
         BatchQuery query = new BatchQuery(
                 ordinal, position.offset(), Long.MIN_VALUE, maxClockMs, Math.min(position.maxBytes(), maxBytes));
@@ -161,14 +164,21 @@ final class InputRequests {
             }
             StoredBatch lastBatch = result.lastBatch();
             // Without a batch, the next one is absent or after maxClockMs.
-            long clockMs =
-                    lastBatch == null || lastBatch.endOffset() == endOffset ? maxClockMs : lastBatch.timestampMs();
+            long nextOffset = lastBatch == null ? position.offset() : lastBatch.endOffset();
+            long clockMs = lastBatch == null || nextOffset == endOffset ? maxClockMs : lastBatch.timestampMs();
+            long minReadClockMs = Math.max(
+                    clockMs - ReadClock.MAX_LAG_MS, reachesCommit && nextOffset == endOffset ? readClockMs : 0);
             List<LogEvent> passedEvents = events.isEmpty()
                     ? events
                     : events.stream().filter(event -> event.timeMs() <= clockMs).toList();
             callback.accept(new PartitionData(
                     new LogResponse.InputPartition(
-                            position.partition(), result.data().readableBytes(), clockMs, endOffset, passedEvents),
+                            position.partition(),
+                            result.data().readableBytes(),
+                            clockMs,
+                            minReadClockMs,
+                            endOffset,
+                            passedEvents),
                     result.data()));
         });
     }

@@ -38,6 +38,7 @@ final class InputWriter {
     private final int topicId;
     private final UnknownProducers unknownProducers;
     private final LogClock clock;
+    private final ReadClock readClock;
     private final FaultReporter faults;
     private final ProducerMonitor producers;
 
@@ -45,7 +46,8 @@ final class InputWriter {
 
     private record Answer(Consumer<ProduceResult> callback, ProduceResult result) {}
 
-    InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId) {
+    /** {@code readClockListener} runs when {@link #getReadClockMs} advances without a commit. */
+    InputWriter(NodeServices services, Leader leader, TopicInfo topic, int shardId, Runnable readClockListener) {
         node = services.node();
         clock = services.clock();
         this.leader = leader;
@@ -55,6 +57,7 @@ final class InputWriter {
                         .filter(other -> other.id() < topicId)
                         .count()
                 < topicId - 1);
+        readClock = new ReadClock(leader, services.faults().getReadBarrier(), readClockListener);
         producers = new ProducerMonitor(topic, shardId);
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
         faults = new FaultReporter(services.faults(), leader, topicId, clockAgeMs);
@@ -166,6 +169,8 @@ final class InputWriter {
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);
+        // With a log append time, consumers ignore the base timestamp.
+        entry.setLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET, readClock.updateTimeMs(timeMs));
         entry.setLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET, timeMs);
         entry.setInt(index + RecordBatches.CRC_OFFSET, RecordBatches.computeCrc(entry, index));
     }
@@ -218,7 +223,7 @@ final class InputWriter {
      * Writes a clock entry if the clock has reached {@code minClockMs} and no entry has. So a lightly loaded shard syncs
      * once for each barrier, and not at all without readers.
      *
-     * @return the time after which to call again; 0 if the log has such an entry
+     * @return the time after which to call again; 0 if the log has such an entry, which the read clock will soon reach
      */
     long advanceClockTo(long minClockMs) {
         if (state.getClockMs() < minClockMs && clock.getTimeMs() >= minClockMs && leader.isElected()) {
@@ -227,6 +232,15 @@ final class InputWriter {
                 leader.appendEntry(leader.allocateEntry(EntryType.CLOCK, 0), timeMs, FlushPolicy.AFTER_INTERVAL);
             }
         }
-        return state.getClockMs() >= minClockMs ? 0 : Math.max(1, minClockMs - clock.getTimeMs());
+        if (state.getClockMs() < minClockMs) {
+            return Math.max(1, minClockMs - clock.getTimeMs());
+        }
+        readClock.requestAdvance();
+        return 0;
+    }
+
+    /** See {@link ReadClock#getCommittedMs}. */
+    long getReadClockMs() {
+        return readClock.getCommittedMs();
     }
 }

@@ -95,7 +95,7 @@ final class Shard {
             boolean input = getInfo().kind() == TopicKind.INPUT;
             inputWriter = elected != null && input && !topics.isEmpty()
                     ? new InputWriter(
-                            services, elected, topics.get(0), getInfo().id())
+                            services, elected, topics.get(0), getInfo().id(), waitingRequests::retryRequests)
                     : null;
             jobWriter = elected != null && !input ? new JobWriter(elected, services.clock()) : null;
             recentAppends = elected != null && getInfo().kind() != TopicKind.CHANGELOG

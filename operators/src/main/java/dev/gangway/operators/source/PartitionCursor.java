@@ -19,12 +19,12 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     }
 
     /**
-     * Processes one {@code LogResponse.InputPartition}. The buffer's indexes and reference count do not change.
+     * Processes one {@code LogResponse.InputPartition} whose read clock is its clock. The buffer's indexes and reference count do not change.
      *
      * @param batches whole batches; may be empty or start before {@link #getNextOffset()}
      */
     public final void readBatches(ByteBuf batches, List<LogEvent> events, long clockMs) {
-        readSlice(batches.duplicate(), events, clockMs, Long.MAX_VALUE);
+        readSlice(batches.duplicate(), events, clockMs, clockMs, Long.MAX_VALUE);
     }
 
     /**
@@ -33,7 +33,7 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
      *
      * @throws UnknownSchemasException with {@code batches} at the batch that cannot be read yet
      */
-    public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long maxBytes) {
+    public final long readSlice(ByteBuf batches, List<LogEvent> events, long clockMs, long readClockMs, long maxBytes) {
         int eventIndex = 0;
         while (eventIndex < events.size() && events.get(eventIndex).timeMs() <= state.clockMs) {
             eventIndex++;
@@ -50,28 +50,31 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
                         + baseOffset + ", but nextOffset=" + state.nextOffset);
             }
             if (baseOffset + batches.getInt(index + RecordBatches.LAST_OFFSET_DELTA_OFFSET) >= state.nextOffset) {
-                int timestampOffset =
-                        state.readsOutput ? RecordBatches.BASE_TIMESTAMP_OFFSET : RecordBatches.MAX_TIMESTAMP_OFFSET;
-                eventIndex = advanceClock(events, eventIndex, batches.getLong(index + timestampOffset));
+                long baseTimeMs = batches.getLong(index + RecordBatches.BASE_TIMESTAMP_OFFSET);
+                long timeMs =
+                        state.readsOutput ? baseTimeMs : batches.getLong(index + RecordBatches.MAX_TIMESTAMP_OFFSET);
+                boolean hasReadClock =
+                        RecordBatches.hasReadClock(batches.getShort(index + RecordBatches.ATTRIBUTES_OFFSET));
+                eventIndex = advanceClock(events, eventIndex, timeMs, hasReadClock ? baseTimeMs : timeMs);
                 decodedBytes += readBatch(batches, index);
                 onProgress();
             }
             batches.skipBytes(RecordBatches.getSize(batches, index));
         }
         batches.skipBytes(batches.readableBytes());
-        advanceClock(events, eventIndex, clockMs);
+        advanceClock(events, eventIndex, clockMs, readClockMs);
         onProgress();
         return decodedBytes;
     }
 
     /** Observes the events up to {@code clockMs} and returns the index of the next one. */
-    private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs) {
+    private int advanceClock(List<LogEvent> events, int firstEventIndex, long clockMs, long readClockMs) {
         int eventIndex = firstEventIndex;
         for (; eventIndex < events.size() && events.get(eventIndex).timeMs() <= clockMs; eventIndex++) {
             state.watermark.observeLogEvent(events.get(eventIndex));
         }
         state.clockMs = Math.max(state.clockMs, clockMs);
-        state.watermark.advanceClock(state.clockMs);
+        state.watermark.advanceClocks(state.clockMs, readClockMs);
         if (eventIndex > firstEventIndex) {
             onLogEvents();
         }
@@ -89,6 +92,11 @@ public abstract sealed class PartitionCursor permits PartitionReader, RangeReade
     /** The cursor has seen the log events up to this time; {@link Watermarks#MIN} for a new reader. */
     public final long getClockMs() {
         return state.clockMs;
+    }
+
+    /** The value of the log's read clock that corresponds to the cursor's watermark. */
+    public final long getReadClockMs() {
+        return Math.min(state.clockMs, state.watermark.getReadClockMs());
     }
 
     /** Whether the cursor ignores all further batches. */

@@ -67,7 +67,7 @@ public final class BatchSummary {
 
     /** False for a batch that release 0.3.0 stored, which keeps that release's rule: its newest record always counts. */
     boolean usesMedian() {
-        return hasFlag(RecordBatches.MEDIAN_POSITION_FLAG);
+        return hasFlag(RecordBatches.READ_CLOCK_FLAG);
     }
 
     /** The times of the last {@linkplain #getDelayMs recent} records, or of the newest record if none is recent. */

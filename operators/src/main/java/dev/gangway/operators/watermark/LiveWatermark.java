@@ -16,17 +16,20 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stays {@code max_out_of_orderness} behind the log's clock, the start of each {@linkplain FaultHolds fault's hold} and
+ * Stays {@code max_out_of_orderness} behind the log's read clock, the start of each {@linkplain FaultHolds fault's hold} and
  * each {@linkplain ProducerHold producer's hold}. journal/watermark-holds.md compares the alternatives. After a batch with a
  * {@link ProgressHeader}, it follows that progress instead.
  *
  * <p>Why the clock values that a reader happens to see do not matter: between two batches or log events the bound
- * computed by {@link #advanceClock} only grows with the clock, because holds only advance or expire, and the bound is always
+ * computed by {@link #applyClock} only grows with the clock, because holds only advance or expire, and the bound is always
  * computed immediately before a batch or log event changes any other state. The watermark is constant within a batch.
  */
 public final class LiveWatermark implements PartitionWatermark {
     /** Bounds the checkpoint and the work for each batch. The holds of faults cover any further producers. */
     private static final int MAX_PRODUCER_COUNT = 1024;
+
+    /** Release 0.3.0 stored neither a read clock nor a {@link ProducerPosition}. */
+    static final int LAST_LEGACY_STATE_VERSION = 4;
 
     private final JobSpec.Source source;
     private final UpdatedDuration outOfOrderness;
@@ -35,7 +38,12 @@ public final class LiveWatermark implements PartitionWatermark {
     private final List<ProducerHold> producers = new ArrayList<>();
 
     private long watermark = Watermarks.MIN;
+
+    /** The watermark without the limit of {@link #readClockMs}. Kept apart, since only batches store that clock. */
+    private long heldWatermark = Watermarks.MIN;
+
     private long clockMs = Watermarks.MIN;
+    private long readClockMs = Watermarks.MIN;
     private long bridgeProgressMs = ProgressHeader.NONE;
     /** Whether {@code producers} is not empty, and all are steady. The clock alone does not change it. */
     private boolean allSteady;
@@ -50,6 +58,7 @@ public final class LiveWatermark implements PartitionWatermark {
     public LiveWatermark(JobSpec.Source source, long watermark) {
         this(source);
         this.watermark = watermark;
+        heldWatermark = watermark;
     }
 
     @Override
@@ -68,17 +77,34 @@ public final class LiveWatermark implements PartitionWatermark {
 
     @Override
     public void advanceClock(long newClockMs) {
+        advanceClocks(newClockMs, newClockMs);
+    }
+
+    @Override
+    public void advanceClocks(long newClockMs, long newReadClockMs) {
+        readClockMs = Math.max(readClockMs, newReadClockMs);
+        applyClock(newClockMs);
+    }
+
+    @Override
+    public long getReadClockMs() {
+        return readClockMs;
+    }
+
+    private void applyClock(long newClockMs) {
         clockMs = Math.max(clockMs, newClockMs);
         faults.removeExpiredHolds(clockMs);
         if (bridgeProgressMs != ProgressHeader.NONE) {
-            watermark = Math.max(watermark, outOfOrderness.subtractFrom(bridgeProgressMs));
+            heldWatermark = Math.max(heldWatermark, outOfOrderness.subtractFrom(bridgeProgressMs));
+            watermark = heldWatermark;
             return;
         }
         long boundMs = faults.limitClockMs(clockMs, allSteady);
         ProducerHold producer = findSlowestProducer(boundMs);
         boundMs = Math.max(
                 producer == null ? boundMs : producer.getProgressMs(clockMs), faults.getMinimumClockMs(clockMs));
-        watermark = Math.max(watermark, outOfOrderness.subtractFrom(boundMs));
+        heldWatermark = Math.max(heldWatermark, outOfOrderness.subtractFrom(boundMs));
+        watermark = Math.max(watermark, Math.min(heldWatermark, outOfOrderness.subtractFrom(readClockMs)));
     }
 
     /** The producer that holds the watermark furthest below {@code limitMs}, if one does. */
@@ -156,7 +182,7 @@ public final class LiveWatermark implements PartitionWatermark {
 
     /** Advances the clock to just before the event. */
     private Optional<ProducerHold> findProducer(LogEvent event) {
-        advanceClock(event.sinceMs());
+        applyClock(event.sinceMs());
         return producers.stream()
                 .filter(producer -> producer.getProducerId() == event.value())
                 .findFirst();
@@ -168,14 +194,14 @@ public final class LiveWatermark implements PartitionWatermark {
             // The rules of an earlier release may have been waiting for a producer.
             startMs = Math.min(sinceMs, watermark + outOfOrderness.findValueAt(watermark));
         } else {
-            advanceClock(sinceMs);
+            applyClock(sinceMs);
         }
         faults.observeReport(report, startMs, sinceMs, timeMs);
         long faultStartMs = faults.getEarliestStartMs();
         producers.removeIf(producer -> producer.isObsolete(clockMs, faultStartMs));
         producers.forEach(ProducerHold::observeFault);
         updateAllSteady();
-        advanceClock(timeMs);
+        applyClock(timeMs);
     }
 
     @Override
@@ -188,6 +214,8 @@ public final class LiveWatermark implements PartitionWatermark {
         for (ProducerHold producer : producers) {
             producer.writeState(output, clockMs);
         }
+        output.writeZigzag(heldWatermark - watermark);
+        output.writeZigzag(clockMs - readClockMs);
     }
 
     @Override
@@ -199,6 +227,9 @@ public final class LiveWatermark implements PartitionWatermark {
         for (long count = input.readVarint(); count > 0; count--) {
             producers.add(new ProducerHold(source, input, stateVersion, clockMs));
         }
+        boolean isLegacy = stateVersion <= LAST_LEGACY_STATE_VERSION;
+        heldWatermark = watermark + (isLegacy ? 0 : input.readZigzag());
+        readClockMs = clockMs - (isLegacy ? 0 : input.readZigzag());
         updateAllSteady();
     }
 }

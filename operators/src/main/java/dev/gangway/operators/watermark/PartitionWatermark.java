@@ -29,6 +29,16 @@ public interface PartitionWatermark {
     /** Requires that every log event up to {@code clockMs}, and every batch before it, has been observed. */
     default void advanceClock(long clockMs) {}
 
+    /** Like {@link #advanceClock}, if requests that reached the log after {@code readClockMs} may not be appended yet. */
+    default void advanceClocks(long clockMs, long readClockMs) {
+        advanceClock(clockMs);
+    }
+
+    /** The largest read clock so far, or {@link Long#MAX_VALUE} if the watermark does not depend on it. */
+    default long getReadClockMs() {
+        return Long.MAX_VALUE;
+    }
+
     default void observeEventTime(long eventTimeMs) {}
 
     default void observeBatch(BatchSummary batch) {}

@@ -20,7 +20,6 @@ import dev.gangway.protocol.log.WatermarkHold;
  */
 final class ProducerHold {
     private static final long NONE = Watermarks.MIN;
-    private static final int LAST_VERSION_WITHOUT_POSITION = 4;
 
     /** The longest wait for the next batch of a backlog. */
     private static final long BACKLOG_TIMEOUT_MS = 1000;
@@ -76,7 +75,7 @@ final class ProducerHold {
         catchUpTimeMs = readTime(input, clockMs);
         catchUpLagMs = input.readZigzag();
         estimatedLagMs = input.readZigzag();
-        if (stateVersion <= LAST_VERSION_WITHOUT_POSITION) {
+        if (stateVersion <= LiveWatermark.LAST_LEGACY_STATE_VERSION) {
             position.acceptTime(lastBatchTimeMs, lastAppendMs);
         } else {
             deferredBatchCount = input.readByte();

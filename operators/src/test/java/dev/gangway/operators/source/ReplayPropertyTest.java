@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import net.jqwik.api.ForAll;
@@ -102,7 +103,14 @@ class ReplayPropertyTest {
                 events.add(entry.event);
             }
         }
-        reader.readBatches(batches, events, log.get(entryCount - 1).timeMs);
+        long clockMs = log.get(entryCount - 1).timeMs;
+        long readClockMs = log.subList(entryCount, log.size()).stream()
+                .map(Entry::batch)
+                .filter(Objects::nonNull)
+                .mapToLong(batch -> Math.min(clockMs, batch.getLong(RecordBatches.BASE_TIMESTAMP_OFFSET)))
+                .findFirst()
+                .orElse(clockMs);
+        reader.readSlice(batches, events, clockMs, readClockMs, Long.MAX_VALUE);
     }
 
     /** Input of releases 0.2.0, 0.3.0 and this one, in turn: producers that lag, pause and close, with faults, and with malformed, future and expired records. */
@@ -111,6 +119,7 @@ class ReplayPropertyTest {
         long[] lagsMs = new long[PRODUCER_COUNT];
         long[] pauseEndsMs = new long[PRODUCER_COUNT];
         long clockMs = 1_800_000_000_000L;
+        long readClockMs = clockMs;
         long offset = 0;
         int upgradeIndex = random.nextInt(3) * 600;
         while (log.size() < 2500) {
@@ -155,7 +164,10 @@ class ReplayPropertyTest {
                             upgraded ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : InputBatches.SPARSE_PRODUCER_FLAG);
                 }
                 InputBatches.addFlags(batch, upgraded ? RecordBatches.FAULT_REPORTS_FLAG : 0);
-                InputBatches.addFlags(batch, log.size() >= upgradeIndex + 300 ? RecordBatches.MEDIAN_POSITION_FLAG : 0);
+                boolean hasReadClock = log.size() >= upgradeIndex + 300;
+                readClockMs = Math.max(readClockMs, clockMs - (hasReadClock ? random.nextInt(40) : 0));
+                InputBatches.addFlags(batch, hasReadClock ? RecordBatches.READ_CLOCK_FLAG : 0);
+                batch.setLong(RecordBatches.BASE_TIMESTAMP_OFFSET, readClockMs);
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));
             }

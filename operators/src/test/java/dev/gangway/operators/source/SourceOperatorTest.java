@@ -17,6 +17,8 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +36,20 @@ class SourceOperatorTest {
 
     private static List<byte[]> encodeEvents(long... eventTimes) {
         return LongStream.of(eventTimes).mapToObj(time -> encodeEvent(1, time)).toList();
+    }
+
+    @Test
+    void recordThatWaitedInTheLogsSocketIsClassifiedByTheReadClock() {
+        PartitionReader reader = source.startReader(0, 0, Long.MAX_VALUE);
+        for (int offset = 0; offset < 2; offset++) {
+            long appendTimeMs = NOW + 100L * offset;
+            ByteBuf batch = createBatch(offset, appendTimeMs, encodeEvents(appendTimeMs - 70L * offset));
+            InputBatches.addFlags(batch, RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.READ_CLOCK_FLAG);
+            batch.setLong(RecordBatches.BASE_TIMESTAMP_OFFSET, appendTimeMs - 20);
+            reader.readSlice(batch, List.of(), appendTimeMs, appendTimeMs - 20, Long.MAX_VALUE);
+        }
+        assertThat(sink.results).extracting(Result::effectiveTime).containsExactly(NOW, NOW + 30);
+        assertThat(reader.getWatermark()).isEqualTo(NOW + 30);
     }
 
     private PartitionReader readEvents(long... eventTimes) {

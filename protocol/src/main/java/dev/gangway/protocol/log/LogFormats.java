@@ -38,10 +38,12 @@ final class LogFormats {
                 out.writeInt(input.partition())
                         .writeInt(input.byteCount())
                         .writeLong(input.clockMs())
+                        .writeLong(input.readClockMs())
                         .writeLong(input.endOffset());
                 EVENT.writeList(out, input.events());
             },
-            in -> new InputPartition(in.readInt(), in.readInt(), in.readLong(), in.readLong(), EVENT.readList(in)));
+            in -> new InputPartition(
+                    in.readInt(), in.readInt(), in.readLong(), in.readLong(), in.readLong(), EVENT.readList(in)));
 
     private static final BinaryFormat<LogRequest.Range> RANGE = new BinaryFormat<>(
             LogRequest.Range.class,

@@ -37,9 +37,16 @@ public sealed interface LogResponse {
      *
      * @param clockMs every later batch has at least this append time, and every later log event a larger time. It is at
      *     least the append time of the last returned batch
+     * @param readClockMs every later batch stores at least this read clock. It is at most {@code clockMs}
      * @param events the log events after the request's clock and up to {@code clockMs}, in order
      */
-    record InputPartition(int partition, int byteCount, long clockMs, long endOffset, List<LogEvent> events) {}
+    record InputPartition(
+            int partition, int byteCount, long clockMs, long readClockMs, long endOffset, List<LogEvent> events) {
+        /** For a partition whose batches wait in no socket, such as one of an output topic. */
+        public InputPartition(int partition, int byteCount, long clockMs, long endOffset, List<LogEvent> events) {
+            this(partition, byteCount, clockMs, clockMs, endOffset, events);
+        }
+    }
 
     /**
      * The payload holds whole record batches.

@@ -46,15 +46,20 @@ public final class RecordBatches {
     public static final int EXPECTED_OFFSET_FLAG = 0x0200;
 
     /**
-     * Set on every batch since release 0.4.0, and valid only with {@link #FAULT_REPORTS_FLAG}: the watermark follows the
-     * median event time of a producer that is behind.
+     * Set on every batch since release 0.4.0, and valid only with {@link #FAULT_REPORTS_FLAG}: the base timestamp is the
+     * leader's read clock, and the watermark follows the median event time of a producer that is behind.
      */
-    public static final int MEDIAN_POSITION_FLAG = 0x2000;
+    public static final int READ_CLOCK_FLAG = 0x2000;
 
     /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 gave 0x2000 and 0x1000 other meanings. */
     public static final int LEADER_FLAGS = 0x7c00;
 
     private RecordBatches() {}
+
+    /** See {@link #READ_CLOCK_FLAG}. */
+    public static boolean hasReadClock(int attributes) {
+        return (attributes & FAULT_REPORTS_FLAG) != 0 && (attributes & READ_CLOCK_FLAG) != 0;
+    }
 
     /** The total size of the batch that starts at {@code index}. */
     public static int getSize(ByteBuf buffer, int index) {

@@ -4,15 +4,18 @@ import dev.gangway.runtime.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread. */
 final class NettyEventLoop implements EventLoop {
     private final IoEventLoop thread;
+    private final List<IoEventLoop> ioThreads;
     private final Consumer<Throwable> fatalErrorHandler;
 
     /** Incarnation ids and producer ids come from here, so processes that start together must not share a seed. */
@@ -20,8 +23,10 @@ final class NettyEventLoop implements EventLoop {
 
     private volatile boolean stopped;
 
-    NettyEventLoop(IoEventLoop thread, Consumer<Throwable> fatalErrorHandler) {
+    /** {@code ioThreads} read this loop's sockets, and may be just {@code thread}. */
+    NettyEventLoop(IoEventLoop thread, List<IoEventLoop> ioThreads, Consumer<Throwable> fatalErrorHandler) {
         this.thread = thread;
+        this.ioThreads = ioThreads;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -43,6 +48,21 @@ final class NettyEventLoop implements EventLoop {
     @Override
     public Timer scheduleTask(long delayNs, Runnable task) {
         return new FutureTimer(thread.schedule(new GuardedTask(task), delayNs, TimeUnit.NANOSECONDS));
+    }
+
+    /** A timer that a task starts runs after its thread's next poll, whose frames precede {@code task} in this loop's queue. */
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // executeTask handles errors.
+    public void executeAfterReads(Runnable task) {
+        AtomicInteger remainingCount = new AtomicInteger(ioThreads.size());
+        Runnable countPoll = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                executeTask(task);
+            }
+        };
+        for (IoEventLoop ioThread : ioThreads) {
+            executeOn(ioThread, () -> ioThread.schedule(countPoll, 0, TimeUnit.NANOSECONDS));
+        }
     }
 
     @Override

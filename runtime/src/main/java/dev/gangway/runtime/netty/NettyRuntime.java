@@ -62,15 +62,16 @@ public final class NettyRuntime implements AutoCloseable {
         if (ioThreadCount < 0) {
             throw new IllegalArgumentException("ioThreadCount=" + ioThreadCount + " must not be negative");
         }
-        NettyEventLoop loop = new NettyEventLoop(createThread(name), fatalErrorHandler);
-        loops.add(loop);
+        IoEventLoop thread = createThread(name);
         List<IoEventLoop> ioThreads = new ArrayList<>();
         for (int index = 0; index < ioThreadCount; index++) {
             ioThreads.add(createThread(name + "-io-" + index));
         }
         if (ioThreads.isEmpty()) {
-            ioThreads.add(loop.getThread());
+            ioThreads.add(thread);
         }
+        NettyEventLoop loop = new NettyEventLoop(thread, ioThreads, fatalErrorHandler);
+        loops.add(loop);
         return new Environment(loop, new NettyNetwork(loop, ioThreads, transport, allocator, resolver, tls));
     }
 

@@ -1,6 +1,7 @@
 package dev.gangway.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -66,6 +67,28 @@ class NettyRuntimeTest {
             assertThat(client.frames.take()).isEqualTo(frame);
         }
         await().until(() -> callOnLoop(environment, connection::getPendingBytes) == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void executeAfterReadsFollowsTheFramesThatHaveArrived(int ioThreadCount) throws Exception {
+        Environment environment = runtime.createEnvironment("test", ioThreadCount);
+        RecordingListener server = new RecordingListener();
+        Address address = startListener(environment, connection -> server);
+        try (Socket socket = new Socket("localhost", address.port())) {
+            socket.setTcpNoDelay(true);
+            byte[] frame = {0, 0, 0, 1, 7};
+            socket.getOutputStream().write(frame);
+            assertThat(server.frames.take()).containsExactly(7);
+            for (int count = 1; count <= 200; count++) {
+                CompletableFuture<Integer> frameCount = new CompletableFuture<>();
+                environment.loop().executeTask(() -> {
+                    assertThatCode(() -> socket.getOutputStream().write(frame)).doesNotThrowAnyException();
+                    environment.loop().executeAfterReads(() -> frameCount.complete(server.frames.size()));
+                });
+                assertThat(frameCount.get()).isEqualTo(count);
+            }
+        }
     }
 
     @Test

@@ -32,7 +32,12 @@ final class FetchedInput {
                 batches = payload.readSlice(description.byteCount());
             }
             remainingBytes -= cursors.get(descriptionIndex)
-                    .readSlice(batches, description.events(), description.clockMs(), remainingBytes);
+                    .readSlice(
+                            batches,
+                            description.events(),
+                            description.clockMs(),
+                            description.readClockMs(),
+                            remainingBytes);
             if (!batches.isReadable()) {
                 descriptionIndex++;
             }

@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.event.EventRouter;
+import dev.gangway.operators.source.PartitionCursor;
 import dev.gangway.operators.source.PartitionReader;
 import dev.gangway.operators.source.SourceOperator;
 import dev.gangway.operators.source.UnknownSchemasException;
@@ -397,14 +398,14 @@ final class SourceTask {
                     && plan.positions().stream().allMatch(position -> position.clockMs() >= inputWatermark);
         }
 
-        /** Assumes that the watermark keeps its distance to the log's clock. */
+        /** Assumes that the watermark keeps its distance to the log's read clock. */
         private long chooseMinClockMs(SourcePacer.FetchPlan plan) {
             long watermark = findWatermark(partitionsByIndex.values());
             minWaitMs = watermark > requestWatermark ? 1 : Math.min(2 * minWaitMs, barriers.getIntervalMs());
             requestWatermark = watermark;
             long clockMs = Watermarks.MAX;
-            for (LogRequest.InputPosition position : plan.positions()) {
-                clockMs = Math.min(clockMs, position.clockMs());
+            for (PartitionCursor cursor : plan.cursors()) {
+                clockMs = Math.min(clockMs, cursor.getReadClockMs());
             }
             return clockMs + Math.max(minWaitMs, barriers.computeRemainingMs(watermark));
         }

@@ -62,7 +62,9 @@ final class SampleInput {
                 payload.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, offset)
                         .setShort(
                                 index + RecordBatches.ATTRIBUTES_OFFSET,
-                                producerId == 0 ? 0 : RecordBatches.ALL_PARTITIONS_FLAG)
+                                RecordBatches.FAULT_REPORTS_FLAG
+                                        | RecordBatches.READ_CLOCK_FLAG
+                                        | (producerId == 0 ? 0 : RecordBatches.ALL_PARTITIONS_FLAG))
                         .setLong(index + RecordBatches.PRODUCER_ID_OFFSET, producerId)
                         .setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, partitionSequences[producerId]);
                 partitionSequences[producerId] += recordCount;

@@ -6,6 +6,7 @@ import dev.gangway.operators.watermark.BatchSummary;
 import dev.gangway.operators.watermark.LiveWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
@@ -41,12 +42,22 @@ public final class UpgradingWatermark implements PartitionWatermark {
         rules.advanceClock(clockMs);
     }
 
+    @Override
+    public void advanceClocks(long clockMs, long readClockMs) {
+        rules.advanceClocks(clockMs, readClockMs);
+    }
+
+    @Override
+    public long getReadClockMs() {
+        return rules.getReadClockMs();
+    }
+
     /** A leader's first entry is a {@code FAULTS} event, but retention may have deleted it. */
     @Override
     public void observeBatch(BatchSummary batch) {
         if (rules instanceof LegacyWatermark && batch.hasFlag(RecordBatches.FAULT_REPORTS_FLAG)) {
             rules = new LiveWatermark(source, rules.getWatermark());
-            rules.advanceClock(batch.getAppendTimeMs());
+            rules.advanceClocks(batch.getAppendTimeMs(), Watermarks.MIN);
         }
         rules.observeBatch(batch);
     }

@@ -1,0 +1,78 @@
+package dev.gangway.log;
+
+import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.protocol.log.LogRequest;
+import dev.gangway.protocol.log.LogResponse;
+import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Observes partition 1 in shard 1, which log0 leads. */
+class ReadClockTest {
+    private final LogCluster cluster = new LogCluster(2);
+
+    private long getTimeMs() {
+        return cluster.getSimulator().getCurrentTimeMs();
+    }
+
+    private void sendBatch() {
+        cluster.callService(
+                "log0",
+                service -> TestBatches.appendBatch(
+                        service, 9, INPUT_TOPIC, 1, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0), result -> {}));
+    }
+
+    private long readStoredClockMs(long offset) {
+        cluster.runForMs(50);
+        ByteBuf batch = cluster.readPartition("log0", INPUT_TOPIC, 1, offset).batches();
+        return batch.getLong(batch.readerIndex() + RecordBatches.BASE_TIMESTAMP_OFFSET);
+    }
+
+    private LogResponse.InputPartition fetchPartition(long minClockMs, int maxBytes) {
+        LogRequest.FetchInput base = cluster.createFetch(1, 0, 0, maxBytes);
+        LogRequest request = new LogRequest.FetchInput(
+                base.requestId(), 1, INPUT_TOPIC, base.topologyVersion(), minClockMs, false, base.positions());
+        List<LogResponse.InputPartition> partitions = ((LogResponse.Input)
+                        cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response())
+                .partitions();
+        return partitions.get(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 15, 28, 200})
+    void batchThatWaitedForTheLeaderStoresATimeBeforeItsArrival(long waitMs) {
+        cluster.runForMs(500);
+        cluster.getHost("log0").pauseProcess();
+        cluster.runForMs(1);
+        long arrivalMs = getTimeMs();
+        sendBatch();
+        cluster.runForMs(waitMs);
+        cluster.getHost("log0").resumeProcess();
+        assertThat(readStoredClockMs(0)).isBetween(arrivalMs - 15, arrivalMs);
+    }
+
+    @Test
+    void fetchWaitsForTheReadClockAndNoLaterBatchHasAnEarlierOne() {
+        long minClockMs = getTimeMs() + 23;
+        LogResponse.InputPartition partition = fetchPartition(minClockMs, 1 << 20);
+        sendBatch();
+        assertThat(partition.readClockMs()).isBetween(minClockMs, partition.clockMs());
+        assertThat(readStoredClockMs(0)).isGreaterThanOrEqualTo(partition.readClockMs());
+    }
+
+    @Test
+    void partialResponsePromisesNoMoreThanTheNextBatchStores() {
+        sendBatch();
+        sendBatch();
+        LogResponse.InputPartition partition = fetchPartition(getTimeMs() + 100, 1);
+        assertThat(partition.readClockMs()).isLessThanOrEqualTo(readStoredClockMs(1));
+    }
+}
