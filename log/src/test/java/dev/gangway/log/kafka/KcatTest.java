@@ -61,6 +61,20 @@ class KcatTest {
         assertThat(runKcat(0, "", "-C -t events -e -q -X fetch.wait.max.ms=10")).isEqualTo(LINES);
     }
 
+    /** Told that the broker is Kafka 0.9, librdkafka sends Produce version 1 with magic 0. */
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "GZIP", "SNAPPY", "LZ4"})
+    void producesMessageSets(CompressionType codec) throws Exception {
+        runKcat(
+                0,
+                LINES,
+                "-P -t events -X api.version.request=false -X broker.version.fallback=0.9.0 -X linger.ms=100 -z "
+                        + codec.name);
+
+        assertThat(fixture.cluster.getStoredCodecIds()).contains((int) codec.id);
+        assertThat(runKcat(0, "", "-C -t events -e -q -X fetch.wait.max.ms=10")).isEqualTo(LINES);
+    }
+
     @Test
     void resumesItsGroupAfterTheLeaderFails() throws Exception {
         String consume = "-G group -e -q -X auto.offset.reset=earliest -X fetch.wait.max.ms=10 events";

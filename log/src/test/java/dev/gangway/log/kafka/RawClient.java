@@ -50,6 +50,10 @@ final class RawClient implements Connection.Listener {
                 .data());
     }
 
+    ByteBuffer takeFrame() {
+        return ByteBuffer.wrap(responses.remove());
+    }
+
     int getResponseCount() {
         return responses.size();
     }

@@ -333,7 +333,10 @@ class WireProtocolTest {
         for (ApiVersion api : listVersions()) {
             ApiKeys key = ApiKeys.forId(api.apiKey());
             ranges.add(key.name + " " + api.minVersion() + "-" + api.maxVersion());
-            for (int version = key == ApiKeys.PRODUCE ? 3 : api.minVersion(); version <= api.maxVersion(); version++) {
+            // servesProduceVersionsWithMessageSets covers those that kafka-clients cannot encode.
+            for (int version = Math.max(key.oldestVersion(), api.minVersion());
+                    version <= api.maxVersion();
+                    version++) {
                 RawClient client = connectClient();
                 client.sendRequest(findValidRequest(key, version), version);
                 simulator.runUntil(() -> client.getResponseCount() == 1, Duration.ofMinutes(1));
@@ -346,6 +349,38 @@ class WireProtocolTest {
                                 + "FindCoordinator 0-6, JoinGroup 0-9, Heartbeat 0-4, LeaveGroup 0-5, SyncGroup 0-5, "
                                 + "DescribeGroups 0-6, ListGroups 0-5, ApiVersions 0-4, CreateTopics 2-7, DeleteTopics 1-6, "
                                 + "InitProducerId 0-5, DescribeConfigs 1-4, CreatePartitions 0-3, DeleteGroups 0-2, DescribeCluster 0-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 34", "1, 0, 38", "2, 1, 46"})
+    void servesProduceVersionsWithMessageSets(short version, byte magic, int responseBytes) {
+        RawClient client = connectClient();
+        ProduceRequestData request = createProduce(-1, 0, 10);
+        SimpleRecord record = new SimpleRecord(0, new byte[10]);
+        request.topicData()
+                .iterator()
+                .next()
+                .partitionData()
+                .get(0)
+                .setRecords(MemoryRecords.withRecords(magic, Compression.gzip().build(), record, record, record));
+        ByteBuffer encoded = ByteBuffer.wrap(client.encodeRequest(request, 3)).putShort(2, version);
+        int headerBytes = 14;
+        // Version 3 adds a null transactional_id after the header.
+        byte[] frame = ByteBuffer.allocate(encoded.limit() - Short.BYTES)
+                .put(encoded.slice(0, headerBytes))
+                .put(encoded.position(headerBytes + Short.BYTES))
+                .array();
+
+        client.sendFrame(frame);
+        client.sendFrame(frame);
+
+        waitForResponses(client, 2);
+        for (long baseOffset : new long[] {0, 3}) {
+            ByteBuffer response = client.takeFrame();
+            assertThat(response.limit()).isEqualTo(responseBytes);
+            assertThat(response.getShort(24)).isEqualTo(Errors.NONE.code());
+            assertThat(response.getLong(26)).isEqualTo(baseOffset);
+        }
     }
 
     @Test

@@ -69,13 +69,19 @@ public final class BatchDecompressor {
      * @throws IOException if the data is invalid or too large
      */
     public ByteBuffer decompressRecords(int codec, byte[] array, int length) throws IOException {
+        return decompressRecords(codec, array, length, true);
+    }
+
+    /** Without {@code checksLz4Header}, the checksum of an LZ4 frame's header may be wrong. */
+    public ByteBuffer decompressRecords(int codec, byte[] array, int length, boolean checksLz4Header)
+            throws IOException {
         outputBytes = 0;
         ByteBuffer input = ByteBuffer.wrap(array, 0, length);
         try {
             switch (codec) {
                 case GZIP -> readStream(new GZIPInputStream(new ByteArrayInputStream(array, 0, length), 4096));
                 case SNAPPY -> readSnappy(input);
-                case LZ4 -> readLz4Frame(input.order(ByteOrder.LITTLE_ENDIAN));
+                case LZ4 -> readLz4Frame(input.order(ByteOrder.LITTLE_ENDIAN), checksLz4Header);
                 case ZSTD -> readZstd(input);
                 default -> throw new IOException("the codec is unknown");
             }
@@ -164,7 +170,7 @@ public final class BatchDecompressor {
         return value;
     }
 
-    private void readLz4Frame(ByteBuffer input) throws IOException {
+    private void readLz4Frame(ByteBuffer input, boolean checksHeader) throws IOException {
         int magic = input.getInt();
         int flags = input.get();
         int blockDescriptor = input.get();
@@ -172,7 +178,7 @@ public final class BatchDecompressor {
         if (magic != LZ4_MAGIC
                 || (flags & LZ4_FIXED_FLAGS_MASK) != LZ4_FIXED_FLAGS
                 || (blockDescriptor & 0xCF) != 0x40
-                || (byte) (computeXxHash(input, Integer.BYTES) >> 8) != input.get()) {
+                || ((byte) (computeXxHash(input, Integer.BYTES) >> 8) != input.get() && checksHeader)) {
             throw new IOException("expected an LZ4 frame with independent blocks");
         }
         int maxBlockBytes = 1 << (8 + 2 * (blockDescriptor >> 4));

@@ -54,12 +54,13 @@ public final class BatchValidator {
         ByteBuffer records =
                 batch.nioBuffer(RecordBatches.HEADER_BYTES, batch.readableBytes() - RecordBatches.HEADER_BYTES);
         if (compressionId != CompressionType.NONE.id) {
-            records = decompressRecords(CompressionType.forId(compressionId), records);
+            records = decompressRecords(CompressionType.forId(compressionId), records, true);
         }
         validateRecords(records, batch.getInt(RecordBatches.RECORD_COUNT_OFFSET));
     }
 
-    private ByteBuffer decompressRecords(CompressionType type, ByteBuffer compressed) {
+    /** The next call overwrites the result. */
+    ByteBuffer decompressRecords(CompressionType type, ByteBuffer compressed, boolean checksLz4Header) {
         if (requestBytes > MAX_DECOMPRESSED_REQUEST_BYTES) {
             // Retriable: the producer sends the remaining batches in another request.
             throw Errors.REQUEST_TIMED_OUT.exception(
@@ -70,7 +71,7 @@ public final class BatchValidator {
         compressed.get(compressedRecords, 0, length);
         int byteCount = BatchDecompressor.MAX_DECOMPRESSED_BYTES;
         try {
-            ByteBuffer records = decompressor.decompressRecords(type.id, compressedRecords, length);
+            ByteBuffer records = decompressor.decompressRecords(type.id, compressedRecords, length, checksLz4Header);
             byteCount = records.remaining();
             return records;
         } catch (BatchDecompressor.SizeLimitException e) {
@@ -89,12 +90,17 @@ public final class BatchValidator {
         }
     }
 
-    private static void validateEnvelope(ByteBuf batch) {
+    static void validateSize(ByteBuf batch) {
         int size = batch.readableBytes();
         if (size > MAX_BATCH_BYTES) {
             throw Errors.MESSAGE_TOO_LARGE.exception(
                     "batch of " + size + " bytes exceeds max.message.bytes=" + MAX_BATCH_BYTES);
         }
+    }
+
+    private static void validateEnvelope(ByteBuf batch) {
+        validateSize(batch);
+        int size = batch.readableBytes();
         if (size < RecordBatches.HEADER_BYTES || batch.getByte(RecordBatches.MAGIC_OFFSET) != RecordBatches.MAGIC) {
             throw Errors.INVALID_RECORD.exception("records must be a record batch with magic=" + RecordBatches.MAGIC);
         }

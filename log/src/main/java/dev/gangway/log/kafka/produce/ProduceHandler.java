@@ -5,6 +5,7 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.kafka.wire.LegacyProduce;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.ProduceResult;
 import dev.gangway.log.service.PartitionService.ProducedBatch;
@@ -37,6 +38,9 @@ public final class ProduceHandler {
             "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
 
     private static final int LEADER_HINT_VERSION = 10;
+
+    /** An earlier client does not know KAFKA_STORAGE_ERROR, and would not retry it. */
+    private static final short STORAGE_ERROR_VERSION = 4;
 
     private final PartitionService service;
     private final ClusterViewCache views;
@@ -105,6 +109,9 @@ public final class ProduceHandler {
             throw Errors.INVALID_RECORD.exception("records is null");
         }
         ByteBuf batch = request.sliceRecords(partition.records());
+        if (request.getVersion() < LegacyProduce.END_VERSION) {
+            batch = MessageSets.convertMessages(batch, validator);
+        }
         validator.validateBatch(batch);
         return batch;
     }
@@ -158,6 +165,12 @@ public final class ProduceHandler {
     }
 
     private static void finishRequest(KafkaRequest<ProduceRequestData> request, ProduceResponseData response) {
+        if (request.getVersion() < STORAGE_ERROR_VERSION) {
+            response.responses().stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .filter(partition -> partition.errorCode() == Errors.KAFKA_STORAGE_ERROR.code())
+                    .forEach(partition -> partition.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code()));
+        }
         if (!request.expectsResponse() && hasError(response)) {
             request.closeConnection();
         }

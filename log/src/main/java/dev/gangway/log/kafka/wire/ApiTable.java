@@ -30,7 +30,7 @@ public final class ApiTable {
     }
 
     boolean supportsVersion(ApiKeys key, short version) {
-        return handlers.containsKey(key) && version >= key.oldestVersion() && version <= key.latestVersion(false);
+        return handlers.containsKey(key) && version >= findOldestVersion(key) && version <= key.latestVersion(false);
     }
 
     void dispatchRequest(ApiKeys key, KafkaRequest<?> request) {
@@ -41,17 +41,17 @@ public final class ApiTable {
         handler.accept(request);
     }
 
-    /**
-     * Like Kafka 4, advertises Produce from version 0, which no client selects if version 3 is offered. Otherwise
-     * librdkafka would disable gzip, snappy and lz4.
-     */
+    private static short findOldestVersion(ApiKeys key) {
+        return LegacyProduce.isLegacy(key, (short) 0) ? 0 : key.oldestVersion();
+    }
+
     ApiVersionsResponseData describeVersions(Errors error) {
         ApiVersionsResponseData response = new ApiVersionsResponseData().setErrorCode(error.code());
         for (ApiKeys key : handlers.keySet()) {
             response.apiKeys()
                     .add(new ApiVersion()
                             .setApiKey(key.id)
-                            .setMinVersion(key == ApiKeys.PRODUCE ? 0 : key.oldestVersion())
+                            .setMinVersion(findOldestVersion(key))
                             .setMaxVersion(key.latestVersion(false)));
         }
         return response;

@@ -208,7 +208,9 @@ final class KafkaConnection implements Connection.Listener {
             return;
         }
         RequestHeaderData header = reader.readMessage(new RequestHeaderData(), key.requestHeaderVersion(version));
-        ApiMessage body = reader.readMessage(key.messageType.newRequest(), version);
+        ApiMessage body = LegacyProduce.isLegacy(key, version)
+                ? LegacyProduce.readRequest(reader)
+                : reader.readMessage(key.messageType.newRequest(), version);
         KafkaRequest<?> request = new KafkaRequest<>(this, header, body, reader);
         produced |= key == ApiKeys.PRODUCE;
         runningRequests.add(request);

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -25,6 +26,9 @@ final class ResponseWriter extends ByteBufferAccessor {
 
     static ByteBuf encodeResponse(
             ByteBufAllocator allocator, int correlationId, ApiMessage body, short version, int referencedBytes) {
+        if (body instanceof ProduceResponseData produced && version < LegacyProduce.END_VERSION) {
+            return LegacyProduce.encodeResponse(allocator, correlationId, produced, version);
+        }
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
         short headerVersion = ApiKeys.forId(body.apiKey()).responseHeaderVersion(version);
         ObjectSerializationCache cache = new ObjectSerializationCache();
