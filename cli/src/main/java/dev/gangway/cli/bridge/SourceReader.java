@@ -2,6 +2,7 @@ package dev.gangway.cli.bridge;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -78,7 +80,14 @@ final class SourceReader implements AutoCloseable {
             records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next.offset()));
             return records;
         } catch (OffsetOutOfRangeException error) {
-            error.offsetOutOfRangePartitions().forEach(this::skipLostRecords);
+            Map<TopicPartition, Long> offsets = new HashMap<>(error.offsetOutOfRangePartitions());
+            if (error instanceof LogTruncationException truncation) {
+                // After an unclean leader election, other records have the offsets from there on.
+                truncation
+                        .divergentOffsets()
+                        .forEach((partition, divergent) -> offsets.put(partition, divergent.offset()));
+            }
+            offsets.forEach(this::skipLostRecords);
             return ConsumerRecords.empty();
         }
     }

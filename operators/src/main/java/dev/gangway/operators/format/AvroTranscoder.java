@@ -1,10 +1,12 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.AvroSchemas;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 
@@ -34,12 +36,24 @@ final class AvroTranscoder {
 
     /** A default does not replace any of {@code requiredFields}: all events would have the same id or time. */
     AvroTranscoder(Schema writer, Schema reader, List<String> requiredFields) {
-        Schema renamed = Schema.applyAliases(writer, reader);
-        root = requiredFields.stream()
-                .filter(path -> !hasField(renamed, path))
+        root = compileRoot(Schema.applyAliases(writer, reader), reader, requiredFields);
+    }
+
+    /** A topic with several types of event has a union as its schema. */
+    private Conversion compileRoot(Schema writer, Schema reader, List<String> requiredFields) {
+        if (writer.isUnion()) {
+            return compileWriterUnion(writer, branch -> compileRoot(branch, reader, requiredFields));
+        }
+        return requiredFields.stream()
+                .filter(path -> !hasField(writer, path))
                 .findFirst()
                 .map(path -> createFailure("field " + path + ": the writer's schema lacks it"))
-                .orElseGet(() -> compileConversion(renamed, reader));
+                .orElseGet(() -> compileConversion(writer, reader));
+    }
+
+    private Conversion compileWriterUnion(Schema writer, Function<Schema, Conversion> compileBranch) {
+        Conversion[] branches = writer.getTypes().stream().map(compileBranch).toArray(Conversion[]::new);
+        return depth -> branches[AvroType.readIndex(input, branches.length, "union branch")].convert(depth);
     }
 
     private static boolean hasField(Schema schema, String path) {
@@ -72,10 +86,7 @@ final class AvroTranscoder {
 
     private Conversion compileConversion(Schema writer, Schema reader) {
         if (writer.isUnion()) {
-            Conversion[] branches = writer.getTypes().stream()
-                    .map(branch -> compileConversion(branch, reader))
-                    .toArray(Conversion[]::new);
-            return depth -> branches[AvroType.readIndex(input, branches.length, "union branch")].convert(depth);
+            return compileWriterUnion(writer, branch -> compileConversion(branch, reader));
         } else if (reader.isUnion()) {
             return compileReaderUnion(writer, reader);
         } else if (!isReadable(writer, reader)) {
@@ -125,7 +136,7 @@ final class AvroTranscoder {
                 && AvroSchemas.hasSameUnit(writer, reader);
     }
 
-    /** Takes the branch with the writer's name, or else the first one that can read the value. */
+    /** Takes the branch with the writer's full name, or else with its unqualified name, or else the first one that can read the value. */
     private Conversion compileReaderUnion(Schema writer, Schema reader) {
         List<Schema> branches = reader.getTypes();
         Integer namedIndex = reader.getIndexNamed(writer.getFullName());
@@ -133,7 +144,9 @@ final class AvroTranscoder {
                 ? namedIndex
                 : IntStream.range(0, branches.size())
                         .filter(candidate -> isReadable(writer, branches.get(candidate)))
-                        .findFirst()
+                        .boxed()
+                        .min(Comparator.comparing(
+                                candidate -> !branches.get(candidate).getName().equals(writer.getName())))
                         .orElse(-1);
         if (index < 0) {
             return createMismatch(writer, reader);

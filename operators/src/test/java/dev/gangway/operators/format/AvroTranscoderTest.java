@@ -83,6 +83,27 @@ class AvroTranscoderTest {
     }
 
     @Test
+    void selectsTheBranchWithTheSameNameInAnotherNamespace() {
+        String bank = "'fields':[{'name':'iban','type':'long'}]}";
+        Schema writer = parseRecord("{'name':'a','type':{'type':'record','name':'v1.Bank'," + bank + "}");
+        Schema reader = parseRecord(
+                "{'name':'a','type':[{'type':'record','name':'v2.Card','fields':[{'name':'last4','type':'long','default':0}]},"
+                        + "{'type':'record','name':'v2.Bank'," + bank + "]}");
+
+        assertThat(convertDatum(writer, reader, new byte[] {14})).containsExactly(2, 14);
+    }
+
+    @Test
+    void defaultsNoRequiredFieldInAnyBranchOfATopLevelUnion() {
+        Schema reader = parseRecord("{'name':'a','type':'long','default':0}");
+        Schema writer = Schema.createUnion(reader, Schema.createRecord("Other", null, null, false, List.of()));
+
+        assertThat(convertDatum(writer, reader, new byte[] {0, 14}, "a")).containsExactly(14);
+        assertThatThrownBy(() -> convertDatum(writer, reader, new byte[] {2}, "a"))
+                .hasMessage("field a: the writer's schema lacks it");
+    }
+
+    @Test
     void limitsElementsWithoutBytes() {
         Schema schema = parseRecord("{'name':'a','type':{'type':'array','items':'null'}}");
         ByteWriter datum = new ByteWriter(16);

@@ -25,7 +25,9 @@ final class SchemaResolver {
     private final Schema reader;
     private final List<String> requiredFields;
     private final GenericDatumWriter<Object> datumWriter;
-    private final Map<Integer, Optional<GenericDatumReader<Object>>> readersById = new HashMap<>();
+
+    /** One for each branch of a union, which a topic with several types of event has as its schema. */
+    private final Map<Integer, List<Optional<GenericDatumReader<Object>>>> readersById = new HashMap<>();
 
     SchemaResolver(RegistrySchemas registry, Schema reader, List<String> requiredFields) {
         this.registry = registry;
@@ -39,24 +41,40 @@ final class SchemaResolver {
         if (value.length < PREFIX_BYTES || value[0] != 0 || value[1] < 0) {
             throw new IOException("the value has no schema id");
         }
-        GenericDatumReader<Object> datumReader = readersById
-                .computeIfAbsent(
-                        ByteBuffer.wrap(value).getInt(1),
-                        id -> registry.findSchema(id)
-                                .filter(this::isCompatible)
-                                .map(writer -> new GenericDatumReader<>(
-                                        writer, reader, new GenericData().setFastReaderEnabled(false))))
-                .orElseThrow(() -> new IOException("the schema id is missing or incompatible"));
-        // Skipping allocates nothing for an invalid length.
+        int id = ByteBuffer.wrap(value).getInt(1);
+        Schema writer = registry.findSchema(id).orElseThrow(() -> new IOException("the schema id is missing"));
+        List<Optional<GenericDatumReader<Object>>> readers = readersById.computeIfAbsent(
+                id,
+                unused -> listBranches(writer).stream().map(this::createReader).toList());
         BinaryDecoder decoder = openDatum(value);
+        int branch = writer.isUnion() ? decoder.readIndex() : 0;
+        if (branch < 0 || branch >= readers.size() || readers.get(branch).isEmpty()) {
+            throw new IOException("the writer's schema is incompatible");
+        }
+        GenericDatumReader<Object> datumReader = readers.get(branch).orElseThrow();
+        // Skipping allocates nothing for an invalid length.
+
         GenericDatumReader.skip(datumReader.getSchema(), decoder);
         if (!decoder.isEnd()) {
             throw new IOException("the value has trailing bytes");
         }
+        decoder = openDatum(value);
+        if (writer.isUnion()) {
+            decoder.readIndex();
+        }
         ByteArrayOutputStream datum = new ByteArrayOutputStream();
-        datumWriter.write(
-                datumReader.read(null, openDatum(value)), EncoderFactory.get().directBinaryEncoder(datum, null));
+        datumWriter.write(datumReader.read(null, decoder), EncoderFactory.get().directBinaryEncoder(datum, null));
         return datum.toByteArray();
+    }
+
+    private Optional<GenericDatumReader<Object>> createReader(Schema writer) {
+        return Optional.of(writer)
+                .filter(this::isCompatible)
+                .map(unused -> new GenericDatumReader<>(writer, reader, new GenericData().setFastReaderEnabled(false)));
+    }
+
+    private static List<Schema> listBranches(Schema schema) {
+        return schema.isUnion() ? schema.getTypes() : List.of(schema);
     }
 
     private static BinaryDecoder openDatum(byte[] value) {
@@ -75,11 +93,10 @@ final class SchemaResolver {
     }
 
     private static List<LogicalType> listUnits(Schema schema) {
-        return (schema.isUnion() ? schema.getTypes() : List.of(schema))
-                .stream()
-                        .map(Schema::getLogicalType)
-                        .filter(type -> type instanceof LogicalTypes.TimestampMicros
-                                || type instanceof LogicalTypes.TimestampNanos)
-                        .toList();
+        return listBranches(schema).stream()
+                .map(Schema::getLogicalType)
+                .filter(type ->
+                        type instanceof LogicalTypes.TimestampMicros || type instanceof LogicalTypes.TimestampNanos)
+                .toList();
     }
 }
