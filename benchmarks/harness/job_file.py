@@ -18,6 +18,8 @@ def write_job_file(options: argparse.Namespace, directory: Path) -> Path:
         text = remove_field(text, "max_out_of_orderness")
     elif options.max_out_of_orderness:
         text = replace_field(text, "max_out_of_orderness", options.max_out_of_orderness)
+    if options.source_mode:
+        text = re.sub(r"^( *)topic:.*\n", rf"\g<0>\1mode: {options.source_mode}\n", text, flags=re.MULTILINE)
     if options.retention:
         text = replace_field(text, "retention", options.retention)
     if options.format == "json":

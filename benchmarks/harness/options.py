@@ -5,7 +5,7 @@ import math
 import shlex
 from pathlib import Path
 
-from .engines import ENGINES, GANGWAY
+from .engines import BRIDGED_GANGWAY, ENGINES, GANGWAY
 from .faults import FAULT_SYNTAX, parse_fault
 
 REPOSITORY = Path(__file__).resolve().parents[2]
@@ -53,7 +53,7 @@ def parse_options() -> argparse.Namespace:
     job.add_argument("--topic-retention", help="retention of the input and output topics, such as 30s")
 
     cluster = parser.add_argument_group("cluster")
-    cluster.add_argument("--engine", choices=ENGINES, default=GANGWAY, help="a peer runs on Apache Kafka, with no recount")
+    cluster.add_argument("--engine", choices=ENGINES, default=GANGWAY, help="all but the first read and write Apache Kafka, with no recount")
     cluster.add_argument("--peer-interval-ms", type=int, help="replaces a peer's checkpoint or commit interval")
     cluster.add_argument("--workers", type=int, default=8, help="worker processes")
     cluster.add_argument("--slots", type=int, help="slots per worker; by default enough to lose one worker")
@@ -82,6 +82,7 @@ def parse_options() -> argparse.Namespace:
     workers_per_copy = max(options.workers // options.replicas, 1)
     options.parallelism = options.parallelism or workers_per_copy
     options.slots = options.slots or math.ceil(STAGE_COUNT * options.parallelism / max(workers_per_copy - 1, 1))
+    options.source_mode = "bridged" if options.engine == BRIDGED_GANGWAY else None
     if options.engine != GANGWAY:
         configure_peer(parser, options)
     if options.ramp > options.warm_up:

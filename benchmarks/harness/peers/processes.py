@@ -35,6 +35,9 @@ class Processes:
         target = PEERS_DIRECTORY / module / "target"
         command = ["java", *COMMON_JAVA_OPTIONS, *java_options, f"-Djava.io.tmpdir={self.directory / 'tmp'}"]
         command += ["-cp", f"{target / 'classes'}:{target / 'lib'}/*", *arguments]
+        self.start_process(name, command)
+
+    def start_process(self, name: str, command: list[Any]) -> None:
         with self.get_log_path(name).open("w") as output:
             self.processes[name] = subprocess.Popen(
                 pin_command(self.cores, command), stdout=output, stderr=subprocess.STDOUT, cwd=self.directory
