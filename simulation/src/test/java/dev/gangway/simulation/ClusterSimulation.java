@@ -6,23 +6,29 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.simulatedruntime.Simulator;
+import dev.gangway.simulation.check.JobRun;
 import dev.gangway.simulation.check.LatenessCheck;
 import dev.gangway.simulation.check.OutputCheck;
 import dev.gangway.simulation.check.StatusMonitor;
 import dev.gangway.simulation.check.VisibilityCheck;
 import dev.gangway.simulation.client.AdminSession;
+import dev.gangway.simulation.client.AvroVersions;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.FleetProducer;
 import dev.gangway.simulation.client.History;
+import dev.gangway.simulation.client.ModelBridge;
 import dev.gangway.simulation.client.ModelConsumers;
 import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.client.SimulatedProducer;
 import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.fault.FaultSchedule;
+import dev.gangway.simulation.fault.FeatureActions;
 import dev.gangway.simulation.fault.OperatorActions;
 import dev.gangway.simulation.scenario.Choices;
+import dev.gangway.simulation.scenario.Features.Feature;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
 import dev.gangway.verifier.lateness.LateCause;
@@ -73,8 +79,6 @@ final class ClusterSimulation {
     /** Of this many consecutive seeds, one suspends its first job under load after the recovery. */
     private static final int STOP_SEED_PERIOD = 3;
 
-    private static final long LAST_ROW_DELAY_MS = JobShapes.MAX_CLOCK_SKEW_MS + JobShapes.MAX_WINDOW_MS;
-
     private final Simulator simulator;
     private final Scenario scenario;
     private final SimulatedCluster cluster;
@@ -84,6 +88,9 @@ final class ClusterSimulation {
     private final StatusMonitor monitor;
     private final List<ModelProducer> producers = new ArrayList<>();
     private final List<SimulatedProducer> allProducers = new ArrayList<>();
+    private final EventSource events;
+    private final FeatureActions featureActions;
+    private @Nullable ModelBridge bridge;
     private StatusMonitor.@Nullable Status status;
 
     /** What a run did. Equal seeds give equal summaries. */
@@ -106,7 +113,36 @@ final class ClusterSimulation {
         cluster = new SimulatedCluster(simulator, scenario.cluster(), simulator.getSeed() % 3 == 0 ? 2 : 1);
         operator = new OperatorActions(cluster, scenario);
         visibility = new VisibilityCheck(cluster);
-        monitor = new StatusMonitor(cluster, scenario, visibility::observeStatus);
+        monitor = new StatusMonitor(cluster, scenario, this::observeJob);
+        events = createEventSource();
+        featureActions = new FeatureActions(
+                cluster,
+                scenario,
+                operator,
+                () -> startProducer(Scenario.HISTORY_TOPIC, ProducerSettings.Traffic.STEADY, events));
+    }
+
+    private EventSource createEventSource() {
+        EventSource source = new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies())
+                .enableEvenKeys()
+                .setWritesPayments(scenario.hasRules());
+        JobSpec first = scenario.jobs().get(0);
+        String schema = first.source().schema();
+        if (scenario.hasFeature(Feature.REGISTRY)) {
+            source.setVersions(AvroVersions.createPrefixed(cluster.schemaRegistry, schema));
+        } else if (scenario.hasFeature(Feature.SCHEMA_UPDATE)) {
+            source.setVersions(AvroVersions.createRaw(() ->
+                    !operator.getAppliedFile(first.name()).source().schema().equals(schema)));
+        }
+        return source;
+    }
+
+    private void observeJob(JobStatus job) {
+        featureActions.observeJob(job);
+        // A backfill ends with an infinite watermark, which its continuation takes back.
+        if (job.committedWatermark() < Watermarks.MAX || !scenario.hasFeature(Feature.CONTINUED_BACKFILL)) {
+            visibility.observeStatus(job);
+        }
     }
 
     /** Throws an {@link AssertionError} if a check fails. */
@@ -130,14 +166,19 @@ final class ClusterSimulation {
 
         allProducers.forEach(SimulatedProducer::endSchedule);
         waitUntil("every batch is acknowledged", this::areProducersClosed, RECOVERY_TIMEOUT);
-        awaitWatermark(simulator.getCurrentTimeMs() + LAST_ROW_DELAY_MS);
+        awaitWatermark(simulator.getCurrentTimeMs()
+                + JobShapes.MAX_CLOCK_SKEW_MS
+                + (scenario.hasFeature(Feature.SIZES_UPDATE) ? JobShapes.RESIZED_WINDOW_MS : JobShapes.MAX_WINDOW_MS));
         consumers.finishReading();
         waitUntil("every topic is read", consumers::isFinished, RECOVERY_TIMEOUT);
 
+        if (bridge != null) {
+            bridge.checkCopy();
+        }
         for (JobSpec spec : scenario.jobs()) {
             status.jobs().stream()
                     .filter(job -> job.name().equals(spec.name()))
-                    .forEach(job -> new OutputCheck(spec, history)
+                    .forEach(job -> new OutputCheck(describeRun(spec, job), history)
                             .checkOutput(job, visibility, mayHaveGaps(spec) ? recoveredMs : null));
         }
         List<LateCause> lateCauses = scenario.jobs().stream()
@@ -145,6 +186,20 @@ final class ClusterSimulation {
                 .flatMap(job -> LatenessCheck.checkLateRecords(job, history, outages).stream())
                 .toList();
         return summarizeRun(faultCount, lateCauses);
+    }
+
+    private JobRun describeRun(JobSpec submitted, JobStatus job) {
+        JobSpec file = operator.getAppliedFile(submitted.name());
+        // An appended field extends the schemas of all readers.
+        JobSpec.Source first =
+                operator.getAppliedFile(scenario.jobs().get(0).name()).source();
+        return new JobRun(
+                submitted,
+                file.replaceSource(file.source()
+                        .replaceSchema(first.schema(), file.source().decoding())),
+                job.history(),
+                scenario.hasFeature(Feature.REGISTRY) ? cluster.schemaRegistry : null,
+                bridge != null && file.source().topic().equals(Scenario.LIVE_TOPIC));
     }
 
     private void startWorkload() {
@@ -162,20 +217,11 @@ final class ClusterSimulation {
         operator.submitJob(scenario.jobs().get(0));
         waitUntil("the first job is submitted", operator::isIdle, RECOVERY_TIMEOUT);
 
-        EventSource events = new EventSource(simulator.getRandom(), scenario.getFormat(), scenario.hasDecidableCopies())
-                .enableEvenKeys()
-                .setWritesPayments(scenario.hasRules());
-        int fleetPhase = Math.floorMod(simulator.getSeed(), FLEET_SEED_PERIOD);
-        for (int index = 0; fleetPhase >= FLEET_SEED_PERIOD - 2 && index < FLEET.size(); index++) {
-            allProducers.add(new FleetProducer(cluster, history, events, Scenario.LIVE_TOPIC, index, FLEET.get(index)));
-        }
-        int steadyProducerCount = fleetPhase == FLEET_SEED_PERIOD - 1 ? 0 : scenario.steadyProducerCount();
-        for (int index = 0; index < steadyProducerCount; index++) {
-            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
-        }
-        startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.IRREGULAR, events);
-        if (steadyProducerCount == 1) {
-            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.SPARSE, events);
+        if (scenario.hasFeature(Feature.BRIDGE)) {
+            bridge = new ModelBridge(cluster, history, events, Scenario.LIVE_TOPIC);
+            allProducers.add(bridge);
+        } else {
+            startLiveProducers();
         }
         if (scenario.hasBackfill()) {
             ModelProducer producer = startProducer(Scenario.HISTORY_TOPIC, ProducerSettings.Traffic.HISTORICAL, events);
@@ -188,6 +234,21 @@ final class ClusterSimulation {
                                 .size()
                         == 1,
                 "the first job was refused");
+    }
+
+    private void startLiveProducers() {
+        int fleetPhase = Math.floorMod(simulator.getSeed(), FLEET_SEED_PERIOD);
+        for (int index = 0; fleetPhase >= FLEET_SEED_PERIOD - 2 && index < FLEET.size(); index++) {
+            allProducers.add(new FleetProducer(cluster, history, events, Scenario.LIVE_TOPIC, index, FLEET.get(index)));
+        }
+        int steadyProducerCount = fleetPhase == FLEET_SEED_PERIOD - 1 ? 0 : scenario.steadyProducerCount();
+        for (int index = 0; index < steadyProducerCount; index++) {
+            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.STEADY, events);
+        }
+        startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.IRREGULAR, events);
+        if (steadyProducerCount == 1) {
+            startProducer(Scenario.LIVE_TOPIC, ProducerSettings.Traffic.SPARSE, events);
+        }
     }
 
     private ModelProducer startProducer(String topic, ProducerSettings.Traffic traffic, EventSource events) {
@@ -210,13 +271,25 @@ final class ClusterSimulation {
         }
         FaultSchedule faults = new FaultSchedule(cluster, operator, producers);
         if (scenario.failoverOnly()) {
+            scheduleFeatureActions();
             faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
         } else {
-            faults.injectDataLoss(this::awaitReplication);
+            // Old metadata may lack the end offsets of a backfill, which then refuses to continue.
+            if (!scenario.hasFeature(Feature.CONTINUED_BACKFILL)) {
+                faults.injectDataLoss(this::awaitReplication);
+            }
+            scheduleFeatureActions();
             faults.runOverlappingFaults(scenario.faultPeriodMs());
         }
         LOG.info("The faults have ended");
         return faults.getFaultCount();
+    }
+
+    private void scheduleFeatureActions() {
+        featureActions.scheduleActions();
+        if (bridge != null) {
+            bridge.scheduleOutages(scenario.faultPeriodMs());
+        }
     }
 
     private void awaitRecovery() {
@@ -286,12 +359,15 @@ final class ClusterSimulation {
     private void awaitWatermark(long watermark) {
         awaitStatus(
                 "every job has watermark=" + watermark,
-                current -> operator.isIdle()
-                        && current.jobs().stream()
-                                .allMatch(job -> job.inputTopic().equals(Scenario.HISTORY_TOPIC)
-                                        ? job.state() == JobState.FINISHED
-                                        : job.committedWatermark() >= watermark),
+                current -> operator.isIdle() && current.jobs().stream().allMatch(job -> hasReached(job, watermark)),
                 RECOVERY_TIMEOUT);
+    }
+
+    private boolean hasReached(JobStatus job, long watermark) {
+        if (job.inputTopic().equals(Scenario.HISTORY_TOPIC) && !scenario.hasFeature(Feature.CONTINUED_BACKFILL)) {
+            return job.state() == JobState.FINISHED;
+        }
+        return job.committedWatermark() >= watermark && job.committedWatermark() < Watermarks.MAX;
     }
 
     /** Meanwhile the operator does what the status asks for. */

@@ -23,6 +23,7 @@ import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +76,7 @@ class RecoveryStallTest {
                 30_000,
                 true,
                 Experiments.NONE);
-        Scenario scenario = new Scenario(shape, List.of(JOB), 6, 60_000, 1, 1_000, 0, false, false);
+        Scenario scenario = new Scenario(shape, List.of(JOB), 6, 60_000, 1, 1_000, 0, false, false, Set.of());
         cluster = new SimulatedCluster(simulator, shape, WORKERS_PER_HOST);
         monitor = new StatusMonitor(cluster, scenario, job -> {});
         OperatorActions operator = new OperatorActions(cluster, scenario);

@@ -19,6 +19,7 @@ import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StandbyCopiesTest {
@@ -68,7 +69,8 @@ class StandbyCopiesTest {
                 5_000,
                 standbyCopies,
                 Experiments.NONE);
-        Scenario scenario = new Scenario(shape, List.of(JOB), WORKER_COUNT, 60_000, 1, 1_000, 0, false, false);
+        Scenario scenario =
+                new Scenario(shape, List.of(JOB), WORKER_COUNT, 60_000, 1, 1_000, 0, false, false, Set.of());
         SimulatedCluster cluster = new SimulatedCluster(simulator, shape);
         StatusMonitor monitor = new StatusMonitor(cluster, scenario, job -> {});
         OperatorActions operator = new OperatorActions(cluster, scenario);

@@ -1,15 +1,20 @@
 package dev.gangway.coordinator.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.JobStatus;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.UpdateHistory;
 import dev.gangway.protocol.job.Watermarks;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Says which rows of a job are incomplete, missing or still being computed. */
@@ -51,6 +56,26 @@ final class JobCoverage {
             }
         }
         return limits;
+    }
+
+    static JobStatus.History describeHistory(Job job) {
+        Decoding decoding = job.spec().source().decoding();
+        UpdateHistory updates = decoding.updates();
+        Map<String, Long> rowsAfterMs = new TreeMap<>();
+        for (JobSpec.Window window : job.spec().windows()) {
+            long historyStart =
+                    requireNonNull(job.definition().findStage(window.stageId())).historyStart();
+            long rowTime = window.findRowTime(historyStart);
+            if (rowTime > requireNonNullElse(updates.liveFromMs(), Watermarks.MIN)) {
+                rowsAfterMs.put(window.outputTopic(), rowTime);
+            }
+        }
+        return new JobStatus.History(
+                updates.outOfOrderness(),
+                updates.retentions(),
+                updates.liveFromMs(),
+                decoding.readsOutput(),
+                rowsAfterMs);
     }
 
     private static String formatTime(long timeMs) {

@@ -200,7 +200,7 @@ final class JobOperations {
                                 .filter(copy -> copy.state().occupiesSlots())
                                 .count()
                         > 1;
-        if (job.needsSlots() && metadata.getJob(job.id()).fence().pendingSwitch() == null && !movesLater) {
+        if (job.needsSlots() && !keepsGroupUntilSwitch(metadata.getJob(job.id())) && !movesLater) {
             scheduler.deployJob(
                     transaction,
                     job.id(),
@@ -209,6 +209,13 @@ final class JobOperations {
                 requireFullGroups(metadata, job.id());
             }
         }
+    }
+
+    /** A group that was planned during the switch may have the stages of a definition that an update has replaced since. */
+    private static boolean keepsGroupUntilSwitch(Job job) {
+        TaskGroup group = job.findActiveGroup();
+        return job.fence().pendingSwitch() != null
+                && (group == null || group.hasStages(job.definition()) || group.hasStages(job.findRunningDefinition()));
     }
 
     private static void changeCopyCount(Transaction transaction, Job job) {

@@ -82,13 +82,17 @@ final class JobStatusReader {
                 copyStatuses.stream().mapToInt(JobStatus.Copy::runningTasks).sum(),
                 leading.parallelism(),
                 spec.parallelism(),
-                spec.minParallelism(),
+                // A higher minimum applies from the end of the switch.
+                group != null && job.fence().pendingSwitch() != null
+                        ? Math.min(spec.minParallelism(), group.parallelism())
+                        : spec.minParallelism(),
                 spec.maxParallelism(),
                 job.submittedAtMs(),
                 job.definition().startMs() == Watermarks.MIN
                         ? null
                         : job.definition().startMs(),
                 JobCoverage.describeCoverage(job, store.getCommitted().findFill(job)),
+                JobCoverage.describeHistory(job),
                 spec.source().topic(),
                 describeStages(spec, metrics),
                 copyStatuses.stream().flatMap(copy -> copy.workers().stream()).toList(),

@@ -76,12 +76,26 @@ public final class JobSwitches {
         JobDefinition definition = job.definition()
                 .replaceStages(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
                         ? stage.replaceHistory(watermark, false)
-                        : stage.replaceHistory(stage.historyStart(), stage.filling() && !filled));
+                        : stage.replaceHistory(findHistoryStart(job, stage), stage.filling() && !filled));
         transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
         Long endWatermark = job.fence().endWatermark();
         if (endWatermark != null) {
             completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
         }
+    }
+
+    /** A stage with new sizes begins where the one that it replaces has ended. */
+    private static long findHistoryStart(Job job, JobDefinition.Stage stage) {
+        boolean replaces = stage.filling()
+                && job.findRunningDefinition().stages().stream()
+                        .anyMatch(former -> former.outputTopicId() == stage.outputTopicId()
+                                && former.stageId() != stage.stageId()
+                                && !former.filling());
+        return replaces
+                ? Math.max(
+                        stage.historyStart(),
+                        job.definition().findWindow(stage.stageId()).findWindowStart(job.findEmittedWatermark()))
+                : stage.historyStart();
     }
 
     /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */

@@ -171,6 +171,7 @@ final class StatusFixtures {
                 0,
                 null,
                 List.of(),
+                new JobStatus.History(List.of(), List.of(), null, false, Map.of()),
                 name + "-input",
                 stages,
                 List.of("worker-0"),

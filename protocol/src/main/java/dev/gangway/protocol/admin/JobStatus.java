@@ -1,8 +1,10 @@
 package dev.gangway.protocol.admin;
 
 import dev.gangway.protocol.cluster.RecordCounts;
+import dev.gangway.protocol.job.UpdatedDuration.FormerValue;
 import dev.gangway.protocol.log.WatermarkHold;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public record JobStatus(
         long submittedAtMs,
         @Nullable Long startMs,
         List<Coverage> coverage,
+        History history,
         String inputTopic,
         List<Stage> stages,
         List<String> workers,
@@ -66,6 +69,22 @@ public record JobStatus(
             int parallelism,
             List<String> workers,
             long restartCount) {}
+
+    /**
+     * What determines the rows besides the current job file.
+     *
+     * @param maxOutOfOrderness its values before updates, by append time
+     * @param retention likewise, by effective time
+     * @param liveFromMs where the rows of the backfill end that the job continues
+     * @param readsOutput whether another job writes the input
+     * @param rowsAfterMs by output topic: its current stage writes the rows after this {@code window_end}
+     */
+    public record History(
+            List<FormerValue> maxOutOfOrderness,
+            List<FormerValue> retention,
+            @Nullable Long liveFromMs,
+            boolean readsOutput,
+            Map<String, Long> rowsAfterMs) {}
 
     /**
      * A limit of the rows of a job, or of one of its stages.

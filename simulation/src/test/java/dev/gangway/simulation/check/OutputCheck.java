@@ -5,15 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.gangway.protocol.admin.JobStatus;
-import dev.gangway.protocol.job.Expression;
 import dev.gangway.protocol.job.JobSpec;
-import dev.gangway.protocol.job.WindowRules;
+import dev.gangway.protocol.registry.SchemaPrefix;
+import dev.gangway.simulation.client.AvroVersions;
 import dev.gangway.simulation.client.History;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.verifier.format.RecordDecoder;
-import dev.gangway.verifier.job.Condition;
 import dev.gangway.verifier.job.Job;
-import dev.gangway.verifier.job.Rules;
+import dev.gangway.verifier.job.JobHistory.RowRange;
 import dev.gangway.verifier.recount.LogRecord;
 import dev.gangway.verifier.recount.Recount;
 import dev.gangway.verifier.recount.RecountResult;
@@ -23,22 +22,29 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the complete output of one job against its input. */
 public final class OutputCheck {
+    /** Above the distance between two barriers. */
+    private static final long MAX_RANGE_MS = 1_000;
+
+    private final JobRun run;
     private final JobSpec spec;
     private final Job job;
     private final History history;
 
     public OutputCheck(JobSpec spec, History history) {
-        this.spec = spec;
+        this(JobRun.createUnchanged(spec), history);
+    }
+
+    public OutputCheck(JobRun run, History history) {
+        this.run = run;
         this.history = history;
-        job = convertJob(spec);
+        spec = run.file();
+        job = run.convertJob(spec, Map.of());
     }
 
     public void checkOutput(JobStatus status, VisibilityCheck visibility) {
@@ -48,7 +54,7 @@ public final class OutputCheck {
     /** {@code gapEndMs} is null unless a stage was removed whose input may no longer have been available afterwards. */
     public void checkOutput(JobStatus status, VisibilityCheck visibility, @Nullable Long gapEndMs) {
         checkRecount();
-        if (!job.source().isBackfill()) {
+        if (run.submitted().source().mode() != JobSpec.Mode.BACKFILL) {
             checkOnTimeRecords();
         }
         visibility.checkTopic(
@@ -59,7 +65,7 @@ public final class OutputCheck {
                                 ? row.timestampMs()
                                 : RowTimes.parseException(row).path("watermark").asLong()));
         for (Job.Window window : job.windows()) {
-            RecordDecoder decoder = job.createTimeDecoder(window.outputTopic());
+            RecordDecoder decoder = createTimeDecoder(window.outputTopic());
             visibility.checkTopic(history, window.outputTopic(), row -> RowTimes.readTime(decoder, row));
         }
         if (status.stages().stream()
@@ -73,12 +79,51 @@ public final class OutputCheck {
         job.listRowTopics().forEach(topic -> checkTimestamps(topic, visibility));
     }
 
+    /** Each definition of a stage has its part of the topic. */
     public void checkRecount() {
+        String topic = run.findResizedTopic();
+        if (topic == null) {
+            checkRecount(job);
+            return;
+        }
+        long switchMs = run.updates().rowsAfterMs().get(topic);
+        long lastFormerRowMs = history.listRecords(topic).stream()
+                .filter(row -> !run.hasNewSizes(row))
+                .mapToLong(LogRecord::timestampMs)
+                .reduce(switchMs, Math::max);
+        // A job that has failed switches at its commit, and each partition at its own position.
+        long newRowsAfterMs = lastFormerRowMs > switchMs ? lastFormerRowMs + MAX_RANGE_MS : switchMs;
+        JobSpec former = spec.replaceStages(
+                spec.name(), spec.deduplicate(), run.submitted().windows());
+        checkRecount(run.convertJob(former, Map.of(topic, new RowRange(Long.MIN_VALUE, switchMs))));
+        checkRecount(run.convertJob(spec, Map.of(topic, new RowRange(newRowsAfterMs, Long.MAX_VALUE))));
+    }
+
+    /** Reads no count of a stage whose rows have had several sizes. */
+    private RecordDecoder createTimeDecoder(String topic) {
+        if (!topic.equals(run.findResizedTopic())) {
+            return job.createTimeDecoder(topic);
+        }
+        Job.Window window = job.findWindow(topic);
+        return job.replaceWindows(List.of(
+                        new Job.Window(window.keyField(), List.of(), List.of(), window.slideMs(), false, topic)))
+                .createTimeDecoder(topic);
+    }
+
+    private LogRecord markProgress(LogRecord record) {
+        return run.bridged() && record.value() == null
+                ? new LogRecord(
+                        record.topic(), record.partition(), record.offset(), record.timestampMs(), null, null, true)
+                : record;
+    }
+
+    private void checkRecount(Job definition) {
         List<LogRecord> records = Stream.concat(
                         Stream.of(job.source().topic(), job.exceptionsTopic()), job.listRowTopics().stream())
                 .flatMap(topic -> removeMissingKeyRows(history.listRecords(topic)).stream())
+                .map(this::markProgress)
                 .toList();
-        RecountResult result = Recount.checkRecords(job, records);
+        RecountResult result = Recount.checkRecords(definition, records);
         require(
                 result.isExact(),
                 "the rows of job=%s differ from the recount: %s",
@@ -92,6 +137,7 @@ public final class OutputCheck {
             JsonNode exception = RowTimes.parseException(row);
             require(
                     namesFields(row)
+                            || exception.path("detail").asText().startsWith("schema id " + AvroVersions.MISSING_ID)
                             || !history.isOnTime(
                                     job.source().topic(),
                                     exception.path("partition").asInt(),
@@ -142,17 +188,20 @@ public final class OutputCheck {
         List<LogRecord> addedRows = history.listRecords(JobShapes.getAddedTopic(spec)).stream()
                 .map(OutputCheck::removeKeyPrefix)
                 .toList();
+        if (addedRows.isEmpty() && stageStartMs == Long.MAX_VALUE) {
+            return;
+        }
         long lastAllowedStartMs = Math.min(stageStartMs, Recount.END_MS)
                 + JobShapes.MAX_WINDOW_MS
                 + job.windows().get(0).slideMs();
         long firstWindowEnd = addedRows.stream()
                 .filter(row -> !mayHaveGaps)
-                .mapToLong(row -> RowTimes.readTime(decoder, row))
+                .mapToLong(LogRecord::timestampMs)
                 .reduce(lastAllowedStartMs, Math::min);
         Set<ByteBuffer> addedValues = new HashSet<>(sortValues(addedRows));
         List<LogRecord> expectedRows = history.listRecords(originalTopic).stream()
-                .filter(row -> RowTimes.readTime(decoder, row) >= firstWindowEnd
-                        || addedValues.contains(ByteBuffer.wrap(row.value())))
+                .filter(row ->
+                        RowTimes.readTime(decoder, row) >= firstWindowEnd || addedValues.contains(wrapDatum(row)))
                 .filter(row -> Long.parseLong(new String(row.key(), ISO_8859_1).replaceAll("\\D", "")) % 2 == 0)
                 .toList();
         require(
@@ -165,7 +214,7 @@ public final class OutputCheck {
 
     /** A row's timestamp is its own time, and so does not depend on the batch that it was written in. */
     private void checkTimestamps(String topic, VisibilityCheck visibility) {
-        RecordDecoder decoder = job.createTimeDecoder(topic);
+        RecordDecoder decoder = createTimeDecoder(topic);
         if (job.findWindow(topic) != null) {
             history.listRecords(topic).forEach(row -> requireTimestamp(row, RowTimes.readTime(decoder, row)));
             return;
@@ -213,58 +262,12 @@ public final class OutputCheck {
         return new LogRecord(row.topic(), row.partition(), row.offset(), row.timestampMs(), row.key(), value);
     }
 
-    private static List<ByteBuffer> sortValues(List<LogRecord> rows) {
-        return rows.stream().map(row -> ByteBuffer.wrap(row.value())).sorted().toList();
+    /** Without its schema id. */
+    private ByteBuffer wrapDatum(LogRecord row) {
+        return ByteBuffer.wrap(row.value()).position(run.registry() == null ? 0 : SchemaPrefix.BYTES);
     }
 
-    private static Job convertJob(JobSpec spec) {
-        JobSpec.Source source = spec.source();
-        JobSpec.Deduplicate deduplicate = spec.deduplicate();
-        return new Job(
-                new Job.Source(
-                        source.topic(),
-                        source.schema() == null ? null : new Schema.Parser().parse(source.schema()),
-                        source.eventTimeField(),
-                        source.maxOutOfOrdernessMs(),
-                        source.maxClockSkewMs(),
-                        source.producerTimeoutMs(),
-                        source.failoverTimeoutMs(),
-                        source.mode() == JobSpec.Mode.BACKFILL,
-                        Job.Source.EARLIEST),
-                deduplicate == null
-                        ? null
-                        : new Job.Deduplicate(
-                                deduplicate.keyField(), deduplicate.retentionMs(), deduplicate.outputTopic()),
-                spec.windows().stream()
-                        .map(window -> new Job.Window(
-                                window.keyField(),
-                                window.sizesMs(),
-                                window.countFields(),
-                                window.slideMs(),
-                                window.emit() == JobSpec.Emit.EVERY_WINDOW,
-                                window.outputTopic(),
-                                convertRules(window.rules())))
-                        .toList(),
-                spec.exceptionsTopic());
-    }
-
-    private static Rules convertRules(WindowRules rules) {
-        return new Rules(
-                rules.extraKeyFields(),
-                convertCondition(rules.where()),
-                rules.aggregates().stream()
-                        .map(aggregate -> new Rules.Aggregate(
-                                aggregate.name(),
-                                Rules.Operation.valueOf(aggregate.function().name()),
-                                Objects.requireNonNullElse(aggregate.field(), ""),
-                                Objects.requireNonNullElse(aggregate.scale(), 0),
-                                convertCondition(aggregate.where())))
-                        .toList(),
-                convertCondition(rules.having()),
-                rules.includedFields());
-    }
-
-    private static Condition convertCondition(@Nullable Expression expression) {
-        return Condition.parseSql(expression == null ? null : expression.formatSql());
+    private List<ByteBuffer> sortValues(List<LogRecord> rows) {
+        return rows.stream().map(this::wrapDatum).sorted().toList();
     }
 }

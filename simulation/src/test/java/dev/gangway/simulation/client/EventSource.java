@@ -31,6 +31,7 @@ public final class EventSource {
     private long nextId;
     private boolean writesEvenKeys;
     private boolean writesPayments;
+    private @Nullable AvroVersions versions;
 
     /** A record value. If it is {@code punctual}, only a failure can make it late. */
     public record Value(byte @Nullable [] bytes, boolean onTime) {}
@@ -40,6 +41,10 @@ public final class EventSource {
         String getAmount() {
             int cents = Math.floorMod(id.hashCode() * 7919, 1000);
             return cents % 37 == 0 ? "unknown" : BigDecimal.valueOf(cents, 2).toString();
+        }
+
+        int getNumber() {
+            return Integer.parseInt(id.substring(id.indexOf('-') + 1));
         }
 
         boolean isDeclined() {
@@ -64,6 +69,10 @@ public final class EventSource {
     public EventSource setWritesPayments(boolean enabled) {
         writesPayments = enabled;
         return this;
+    }
+
+    public void setVersions(AvroVersions newVersions) {
+        versions = newVersions;
     }
 
     /** No value has an event time after {@code timeMs}, so none moves the watermark past the producer's backlog. */
@@ -157,10 +166,12 @@ public final class EventSource {
                 encoder.writeIndex(1);
                 encoder.writeString(event.getAmount());
                 encoder.writeEnum(event.isDeclined() ? 1 : 0);
+            } else if (versions != null) {
+                encoder.writeIndex(0);
             }
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
-        return output.toByteArray();
+        return versions == null ? output.toByteArray() : versions.convertDatum(event.getNumber(), output.toByteArray());
     }
 }

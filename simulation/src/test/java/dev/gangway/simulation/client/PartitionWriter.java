@@ -27,7 +27,7 @@ public final class PartitionWriter {
     private static final long MAX_STOCK_BACKOFF_MS = 1_000;
     private static final double STOCK_BACKOFF_JITTER = 0.2;
     /** The log's clock is a median of readings that were taken over the network. */
-    private static final long CLOCK_TOLERANCE_MS = 30;
+    static final long CLOCK_TOLERANCE_MS = 30;
 
     private final SimulatedCluster cluster;
     private final Simulator simulator;

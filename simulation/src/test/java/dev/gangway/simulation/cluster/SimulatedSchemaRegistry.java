@@ -24,6 +24,10 @@ public final class SimulatedSchemaRegistry implements SchemaRegistryService {
         return schemas.indexOf(schema) + 1;
     }
 
+    public int countSchemas() {
+        return schemas.size();
+    }
+
     public String getSchema(int id) {
         return schemas.get(id - 1);
     }

@@ -196,7 +196,11 @@ public final class FaultSchedule {
             case OLD_DISK -> stopHost(damage.getHost(), damage::restoreOldDisk);
             case OLD_DISK_IN_MAJORITY -> injectOldDiskInMajority();
             case DESTROYED_LOG_NODE -> damage.destroyHost();
-            case PRODUCER_PAUSE -> chooseElement(random, producers).pauseBriefly();
+            case PRODUCER_PAUSE -> {
+                if (!producers.isEmpty()) {
+                    chooseElement(random, producers).pauseBriefly();
+                }
+            }
             case OPERATOR_ACTION -> operator.runRandomAction();
         }
     }

@@ -3,6 +3,8 @@ package dev.gangway.simulation.fault;
 import static dev.gangway.simulation.scenario.Choices.chooseElement;
 import static dev.gangway.simulation.scenario.Choices.choosePercent;
 
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -14,8 +16,14 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.JobShapes;
 import dev.gangway.simulation.scenario.Scenario;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The commands of an operator: planned changes during the faults, and the steps that restore service after them. */
@@ -30,6 +38,12 @@ public final class OperatorActions {
     private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
     private final Set<String> jobsWithRemovedWindow = new HashSet<>();
+
+    /** By job name, without the added stage. */
+    private final Map<String, JobSpec> editedFiles = new HashMap<>();
+
+    private final Map<String, NavigableMap<Integer, JobSpec>> appliedFiles = new HashMap<>();
+    private int updateCount;
     private int scheduledUpdateCount;
 
     public OperatorActions(SimulatedCluster cluster, Scenario scenario) {
@@ -39,6 +53,29 @@ public final class OperatorActions {
         session = new AdminSession(cluster, "request");
         abandonSession = new AdminSession(cluster, "abandon");
         logNodeActions = new LogNodeActions(cluster, session);
+        for (JobSpec job : scenario.jobs()) {
+            editedFiles.put(job.name(), job);
+            appliedFiles.put(job.name(), new TreeMap<>(Map.of(0, job)));
+        }
+    }
+
+    /** The file of the job's last update that was not refused, without the added stage. */
+    public JobSpec getAppliedFile(String name) {
+        return appliedFiles.get(name).lastEntry().getValue();
+    }
+
+    /** Edits the job's file, which all later updates then use, and updates the job. */
+    void scheduleEdit(Duration delay, String name, UnaryOperator<JobSpec> edit) {
+        scheduledUpdateCount++;
+        cluster.getSimulator().scheduleAction(delay, () -> {
+            scheduledUpdateCount--;
+            JobSpec file = editedFiles.compute(name, (unused, old) -> edit.apply(old));
+            updateJob(file, file.parallelism());
+        });
+    }
+
+    void shrinkJobs() {
+        scenario.jobs().forEach(spec -> updateJob(spec, 1));
     }
 
     public boolean isIdle() {
@@ -73,7 +110,7 @@ public final class OperatorActions {
                         .scheduleAction(Duration.ofMillis(random.nextInt(2_000)), () -> resumeJob(job.name()));
             }
             case 1, 2 -> {
-                boolean addsWindow = choosePercent(random, 30);
+                boolean addsWindow = choosePercent(random, 30) && scenario.allowsAddedWindow(job);
                 int parallelism = random.nextInt(1, job.maxParallelism() + 1);
                 if (addsWindow) {
                     jobsWithAddedWindow.add(job.name());
@@ -141,7 +178,7 @@ public final class OperatorActions {
                 resumeJob(job.name());
             }
             if (isTooLarge(job, status)) {
-                scenario.jobs().forEach(spec -> updateJob(spec, 1));
+                shrinkJobs();
             }
         }
     }
@@ -156,11 +193,23 @@ public final class OperatorActions {
     }
 
     private void updateJob(JobSpec job, int parallelism) {
-        JobSpec update = JobShapes.createUpdate(job, parallelism, jobsWithAddedWindow.contains(job.name()));
+        JobSpec file = editedFiles.get(job.name()).replaceReplicas(job.replicas());
+        int updateNumber = ++updateCount;
+        JobSpec update = JobShapes.createUpdate(file, parallelism, jobsWithAddedWindow.contains(job.name()));
         session.submitCommand(
                 "update " + job.name() + " to parallelism=" + update.parallelism() + " replicas=" + update.replicas()
-                        + " windowCount=" + update.windows().size(),
-                (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update)));
+                        + " windowCount=" + update.windows().size() + (file.equals(job) ? "" : " of the edited file"),
+                (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, update))
+                        .whenComplete((status, error) -> {
+                            if (error == null || hasFailedAfterUpdate(error)) {
+                                appliedFiles.get(job.name()).put(updateNumber, file);
+                            }
+                        }));
+    }
+
+    private static boolean hasFailedAfterUpdate(Throwable error) {
+        return (error instanceof CompletionException ? error.getCause() : error) instanceof AdminException refusal
+                && refusal.getError().kind() == AdminError.Kind.JOB_FAILED;
     }
 
     private void resumeJob(String name) {

@@ -16,6 +16,8 @@ public final class JobShapes {
     public static final long MAX_OUT_OF_ORDERNESS_MS = 50;
     public static final long MAX_CLOCK_SKEW_MS = 400;
     public static final long MAX_WINDOW_MS = 500;
+    public static final long RESIZED_WINDOW_MS = 750;
+    public static final String RESIZED_COUNT_FIELD = "count_" + RESIZED_WINDOW_MS + "ms";
     public static final long MAX_RETENTION_MS = 2_000;
 
     /** Prefixes the name of an optional field that repeats a key only if it is even. */
@@ -85,6 +87,22 @@ public final class JobShapes {
                 everyWindow ? chooseInt(random, 50, 125, 250) : chooseInt(random, 1, 10, 125),
                 everyWindow ? JobSpec.Emit.EVERY_WINDOW : JobSpec.Emit.ON_EVENT,
                 jobName + "-counts-" + stageId);
+    }
+
+    /** The last stage keeps its first size, which its rules may name, and gets {@link #RESIZED_WINDOW_MS} as its second. */
+    public static JobSpec resizeLastWindow(JobSpec job) {
+        List<JobSpec.Window> windows = new ArrayList<>(job.windows());
+        JobSpec.Window last = windows.remove(windows.size() - 1);
+        windows.add(new JobSpec.Window(
+                last.stageId(),
+                last.keyField(),
+                List.of(last.sizesMs().get(0), RESIZED_WINDOW_MS),
+                List.of(last.countFields().get(0), RESIZED_COUNT_FIELD),
+                last.slideMs(),
+                last.emit(),
+                last.outputTopic(),
+                last.rules()));
+        return job.replaceStages(job.name(), job.deduplicate(), windows);
     }
 
     /** The output topic of the window stage that an update adds. */

@@ -6,6 +6,7 @@ import static dev.gangway.simulation.scenario.Choices.choosePercent;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -25,7 +26,8 @@ public record Scenario(
         long requestTimeoutMs,
         long faultPeriodMs,
         boolean failoverOnly,
-        boolean awaitsFullCapacity) {
+        boolean awaitsFullCapacity,
+        Set<Features.Feature> features) {
     public static final String LIVE_TOPIC = "events";
     public static final String HISTORY_TOPIC = "history";
 
@@ -55,6 +57,11 @@ public record Scenario(
         boolean failoverOnly = choosePercent(random, 10);
         // A later job starts at the earliest retained offset, which the recount knows only if nothing is deleted.
         long inputRetentionMs = !hasSecondLiveJob && random.nextBoolean() ? 2_000 : TimeUnit.DAYS.toMillis(1);
+        Set<Features.Feature> features = Features.drawFeatures(seed, jobs, !failoverOnly);
+        if (features.contains(Features.Feature.BRIDGE) || features.contains(Features.Feature.SIZES_UPDATE)) {
+            // Only consumers record the bridge's input, and new sizes are computed from retained input.
+            inputRetentionMs = TimeUnit.DAYS.toMillis(1);
+        }
         ClusterShape shape = ClusterShape.generateShape(random, jobs, failoverOnly);
         int replicas = Math.floorMod(seed, TWO_COPIES_SEED_PERIOD) == 0 ? 2 : 1;
         jobs.set(0, jobs.get(0).replaceReplicas(replicas));
@@ -71,7 +78,19 @@ public record Scenario(
                 choosePercent(random, 3) ? 30_000 : 1_000,
                 random.nextLong(2_000, 8_000),
                 failoverOnly,
-                choosePercent(random, 4));
+                choosePercent(random, 4),
+                features);
+    }
+
+    public boolean hasFeature(Features.Feature feature) {
+        return features.contains(feature);
+    }
+
+    /** The check of an added stage needs the first stage unchanged, and a backfill continues only with its stages. */
+    public boolean allowsAddedWindow(JobSpec job) {
+        return job.equals(jobs.get(0))
+                ? !hasFeature(Features.Feature.SIZES_UPDATE) || job.windows().size() > 1
+                : !hasFeature(Features.Feature.CONTINUED_BACKFILL);
     }
 
     public JobSpec.Format getFormat() {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** The schemas of a Confluent Schema Registry, fetched independently of the engine. Thread-safe. */
 public final class RegistrySchemas {
@@ -33,6 +35,11 @@ public final class RegistrySchemas {
 
     public RegistrySchemas(String url) {
         this.url = url.replaceFirst("/$", "");
+    }
+
+    /** Answers for {@code id} without a request. A null {@code schema} is a missing id. */
+    public void putSchema(int id, @Nullable Schema schema) {
+        schemasById.put(id, Optional.ofNullable(schema));
     }
 
     /** Empty if {@code id} names no Avro schema. Throws {@link UncheckedIOException} if the registry does not answer. */
@@ -58,7 +65,10 @@ public final class RegistrySchemas {
         for (JsonNode reference : entry.path("references")) {
             if (parsedNames.add(reference.get("name").asText())) {
                 String path = "/subjects/%s/versions/%s?deleted=true"
-                        .formatted(reference.get("subject").asText(), reference.get("version"));
+                        .formatted(
+                                URLEncoder.encode(reference.get("subject").asText(), UTF_8)
+                                        .replace("+", "%20"),
+                                reference.get("version"));
                 parseEntry(fetchJson(path), parser, parsedNames);
             }
         }

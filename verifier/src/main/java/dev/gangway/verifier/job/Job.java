@@ -11,10 +11,20 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of a job file that determine its output rows. */
-public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window> windows, String exceptionsTopic) {
+/** The parts of a job file that determine its output rows, and its updates. */
+public record Job(
+        Source source,
+        @Nullable Deduplicate deduplicate,
+        List<Window> windows,
+        String exceptionsTopic,
+        JobHistory history) {
     private static final long EXPIRY_WITHOUT_DEDUPLICATION_MS =
             Duration.ofDays(3650).toMillis();
+
+    /** A job that was never updated. */
+    public Job(Source source, @Nullable Deduplicate deduplicate, List<Window> windows, String exceptionsTopic) {
+        this(source, deduplicate, windows, exceptionsTopic, JobHistory.EMPTY);
+    }
 
     /**
      * The input topic.
@@ -117,14 +127,31 @@ public record Job(Source source, @Nullable Deduplicate deduplicate, List<Window>
         return deduplicate == null ? null : deduplicate.outputTopic();
     }
 
-    /** Returns the deduplication retention, or 0 without that stage. */
+    /** Returns the largest deduplication retention that the job has had, or 0 without that stage. */
     public long findRetentionMs() {
-        return deduplicate == null ? 0 : deduplicate.retentionMs();
+        return deduplicate == null ? 0 : buildRetention().findLargestMs();
     }
 
-    /** Returns how far behind the watermark a record is still late, and not expired. */
-    public long findExpiryMs() {
-        return deduplicate == null ? EXPIRY_WITHOUT_DEDUPLICATION_MS : deduplicate.retentionMs();
+    /** Returns for how long an id is retained, and how far behind the watermark a record is late and not expired. */
+    public DurationHistory buildRetention() {
+        return new DurationHistory(
+                deduplicate == null ? EXPIRY_WITHOUT_DEDUPLICATION_MS : deduplicate.retentionMs(),
+                history.retentions());
+    }
+
+    /** Returns how far the watermark is at least behind the append time. */
+    public DurationHistory buildOutOfOrderness() {
+        return history.readsOutput()
+                ? new DurationHistory(0, List.of())
+                : new DurationHistory(source.maxOutOfOrdernessMs(), history.outOfOrderness());
+    }
+
+    public Job replaceWindows(List<Window> newWindows) {
+        return new Job(source, deduplicate, newWindows, exceptionsTopic, history);
+    }
+
+    public Job replaceHistory(JobHistory newHistory) {
+        return new Job(source, deduplicate, windows, exceptionsTopic, newHistory);
     }
 
     /** Returns for how long an event affects the rows. */

@@ -1,6 +1,7 @@
 package dev.gangway.verifier.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,34 @@ public final class JobReader {
                 deduplicate.isObject() ? readDeduplicate(deduplicate) : null,
                 windows,
                 root.path("exceptions").path("output").asText(root.path("name").asText() + "-exceptions"));
+    }
+
+    /** {@code statusFile} has the output of {@code job status --json}. */
+    public static Job readHistory(Job job, Path statusFile) throws IOException {
+        JsonNode history = new ObjectMapper().readTree(statusFile.toFile()).path("history");
+        if (!history.isObject()) {
+            throw new IllegalArgumentException(statusFile + " is not the output of 'job status --json'");
+        }
+        Map<String, JobHistory.RowRange> ranges = new TreeMap<>();
+        history.path("rows_after_ms").forEachEntry((topic, afterMs) -> {
+            if (afterMs.asLong() > job.source().startFromMs()) {
+                ranges.put(topic, new JobHistory.RowRange(afterMs.asLong(), Long.MAX_VALUE));
+            }
+        });
+        return job.replaceHistory(new JobHistory(
+                readFormerValues(history.path("max_out_of_orderness")),
+                readFormerValues(history.path("retention")),
+                history.path("live_from_ms").asLong(Long.MIN_VALUE),
+                history.path("reads_output").asBoolean(),
+                ranges));
+    }
+
+    private static List<DurationHistory.FormerValue> readFormerValues(JsonNode values) {
+        return values.valueStream()
+                .map(value -> new DurationHistory.FormerValue(
+                        value.path("duration_ms").asLong(),
+                        value.path("until_ms").asLong()))
+                .toList();
     }
 
     private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom) throws IOException {

@@ -39,12 +39,12 @@ final class DeduplicationShard {
         this.job = job;
         this.exceptions = exceptions;
         this.violations = violations;
-        retentionMs = job.findRetentionMs();
+        retentionMs = job.buildRetention().findSmallestMs();
         candidateLength = exchanges.candidates().getEntryLength();
         stageStarts = IntStream.range(0, job.windows().size())
                 .map(stage -> RuleInput.findStart(job, stage))
                 .toArray();
-        ids = new IdTable(retentionMs);
+        ids = new IdTable(job.buildRetention());
         String uniqueTopic = Objects.requireNonNullElse(job.getUniqueTopic(), "");
         matcher = job.hasTimeField(uniqueTopic)
                 ? new RowMatcher(uniqueTopic, expectedRow.length, violations)
@@ -171,6 +171,7 @@ final class DeduplicationShard {
         if (isEmitted && hasProblems) {
             exceptions.getFieldProblems().forEach((reason, problemMatcher) -> {
                 List<String> fields = IntStream.range(0, stageStarts.length)
+                        .filter(this::reportsAllProblems)
                         .mapToObj(stage -> RuleInput.listFields(
                                 job.windows().get(stage), findProblems(entries, start, stage), reason))
                         .flatMap(List::stream)
@@ -185,6 +186,13 @@ final class DeduplicationShard {
                 }
             });
         }
+    }
+
+    /** A stage that an update has added reports none while it is computed from retained input. */
+    private boolean reportsAllProblems(int stage) {
+        return !job.history()
+                .rowRangesByTopic()
+                .containsKey(job.windows().get(stage).outputTopic());
     }
 
     /** The bit mask of {@link RuleInput#PROBLEMS}. A stage without rules has none in the candidate, and can only lack its key. */

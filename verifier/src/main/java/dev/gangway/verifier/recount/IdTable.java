@@ -1,5 +1,6 @@
 package dev.gangway.verifier.recount;
 
+import dev.gangway.verifier.job.DurationHistory;
 import java.util.stream.Stream;
 
 /**
@@ -24,10 +25,10 @@ final class IdTable {
 
     private final Segment[] segments =
             Stream.generate(Segment::new).limit(SEGMENT_COUNT).toArray(Segment[]::new);
-    private final long retentionMs;
+    private final DurationHistory retention;
 
-    IdTable(long retentionMs) {
-        this.retentionMs = retentionMs;
+    IdTable(DurationHistory retention) {
+        this.retention = retention;
     }
 
     /** See {@link CountTable#prefetchEntry}. */
@@ -39,7 +40,7 @@ final class IdTable {
     /** Whether the id has a canonical copy at most the retention before {@code timeMs}. */
     boolean isRetained(long idHigh, long idLow, long timeMs) {
         long[] words = selectSegment(idLow).words;
-        return isLive(words[findIndex(words, idHigh, idLow) + 1], biasTime(timeMs));
+        return isLive(words[findIndex(words, idHigh, idLow) + 1], biasTime(retention.subtractFrom(timeMs)));
     }
 
     /** {@code timeMs} never decreases between calls. */
@@ -52,7 +53,7 @@ final class IdTable {
         segment.words[index] = idHigh;
         segment.words[index + 1] = (idLow & ~TIME_MASK) | biasTime(timeMs);
         if (2.0 * segment.entryCount > MAX_LOAD * segment.words.length) {
-            rebuildSegment(segment, biasTime(timeMs));
+            rebuildSegment(segment, biasTime(retention.subtractFrom(timeMs)));
         }
     }
 
@@ -60,15 +61,15 @@ final class IdTable {
         return segments[(int) (idLow >>> 16) & (SEGMENT_COUNT - 1)];
     }
 
-    private void rebuildSegment(Segment segment, long biasedTime) {
+    private void rebuildSegment(Segment segment, long biasedOldestTime) {
         long[] oldWords = segment.words;
         int liveCount = 0;
         for (int index = 0; index < oldWords.length; index += 2) {
-            liveCount += isLive(oldWords[index + 1], biasedTime) ? 1 : 0;
+            liveCount += isLive(oldWords[index + 1], biasedOldestTime) ? 1 : 0;
         }
         long[] words = new long[2 * (MIN_CAPACITY + (int) (liveCount / LOAD_AFTER_REBUILD))];
         for (int index = 0; index < oldWords.length; index += 2) {
-            if (isLive(oldWords[index + 1], biasedTime)) {
+            if (isLive(oldWords[index + 1], biasedOldestTime)) {
                 int target = findIndex(words, oldWords[index], oldWords[index + 1]);
                 words[target] = oldWords[index];
                 words[target + 1] = oldWords[index + 1];
@@ -78,8 +79,8 @@ final class IdTable {
         segment.entryCount = liveCount;
     }
 
-    private boolean isLive(long secondWord, long biasedTime) {
-        return secondWord != 0 && biasedTime - (secondWord & TIME_MASK) <= retentionMs;
+    private boolean isLive(long secondWord, long biasedOldestTime) {
+        return secondWord != 0 && (secondWord & TIME_MASK) >= biasedOldestTime;
     }
 
     /** Returns the index of the id's entry, or of the empty entry that ends its probe sequence. */

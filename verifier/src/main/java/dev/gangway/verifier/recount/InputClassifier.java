@@ -4,6 +4,7 @@ import dev.gangway.verifier.format.Decoders;
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
+import dev.gangway.verifier.job.DurationHistory;
 import dev.gangway.verifier.job.Job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ final class InputClassifier {
 
     private final KeyShare share;
     private final Job.Source source;
-    private final long expiryMs;
+    private final DurationHistory retention;
+    private final long maxRetentionMs;
+    private final DurationHistory outOfOrderness;
+    private final long liveFromMs;
     private final long readFromMs;
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
@@ -84,7 +88,10 @@ final class InputClassifier {
         windowKeys = job.windows().stream()
                 .map(window -> decoder.getKey(window.keyField()))
                 .toArray(KeyHash[]::new);
-        expiryMs = job.findExpiryMs();
+        retention = job.buildRetention();
+        maxRetentionMs = retention.findLargestMs();
+        outOfOrderness = job.buildOutOfOrderness();
+        liveFromMs = job.history().liveFromMs();
         readFromMs = job.findReadFromMs();
     }
 
@@ -111,8 +118,9 @@ final class InputClassifier {
         decoder.decodeValue(record.value());
         boolean isValid = decoder.hasAllNumbers() && (eventId == null || (eventId.isPresent() && !eventId.isEmpty()));
         long eventTimeMs = decoder.getTimeMs(record.timestampMs());
-        long maxWatermarkMs =
-                source.isBackfill() ? partition.minWatermarkMs : record.timestampMs() - source.maxOutOfOrdernessMs();
+        long maxWatermarkMs = source.isBackfill()
+                ? partition.minWatermarkMs
+                : Math.max(liveFromMs, outOfOrderness.subtractFrom(record.timestampMs()));
         partition.minWatermarkMs = Math.max(partition.minWatermarkMs, horizonMs.getAsLong());
         ExceptionIndex.Row exception = exceptions.removeRow(record.partition(), record.offset());
         if (exception != null) {
@@ -141,7 +149,7 @@ final class InputClassifier {
             entry[Candidates.VALUE_HASH] = valueHash;
             entry[Candidates.EVENT_TIME] = eventTimeMs;
             entry[Candidates.LATEST_TIME] =
-                    exception == null ? Math.min(maxWatermarkMs, eventTimeMs + expiryMs) : effectiveTimeMs;
+                    exception == null ? Math.min(maxWatermarkMs, eventTimeMs + maxRetentionMs) : effectiveTimeMs;
             sendCandidate(entry);
         }
     }
@@ -168,7 +176,7 @@ final class InputClassifier {
         if (eventTimeMs > appendTimeMs + source.maxClockSkewMs()) {
             return Reason.FUTURE;
         }
-        if (eventTimeMs < watermarkMs - expiryMs) {
+        if (eventTimeMs < retention.subtractFrom(watermarkMs)) {
             return Reason.EXPIRED;
         }
         return eventTimeMs < watermarkMs ? Reason.LATE : Reason.ON_TIME;

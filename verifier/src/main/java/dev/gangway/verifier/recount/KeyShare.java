@@ -34,7 +34,7 @@ public record KeyShare(@Nullable String topic, int index, int count) {
             return job;
         }
         if (topic.equals(job.getUniqueTopic())) {
-            return new Job(job.source(), job.deduplicate(), List.of(), job.exceptionsTopic());
+            return job.replaceWindows(List.of());
         }
         Job.Window window = job.findWindow(topic);
         if (window == null) {
@@ -47,7 +47,8 @@ public record KeyShare(@Nullable String topic, int index, int count) {
                         ? null
                         : new Job.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null),
                 List.of(window),
-                job.exceptionsTopic());
+                job.exceptionsTopic(),
+                job.history());
     }
 
     /** Mixes the hash again, so that the keys of a share spread evenly over its shards and tables. */

@@ -189,7 +189,11 @@ public final class Recount {
     public RecountResult finishRecount(LogDigest acknowledged) {
         matchers.forEach(matcher -> matcher.reportUnmatchedThrough(Long.MAX_VALUE));
         exceptions.reportUnmatchedRows();
-        exceptions.getFieldProblems().values().forEach(matcher -> matcher.reportUnmatchedRows(share.topic() == null));
+        exceptions
+                .getFieldProblems()
+                .values()
+                .forEach(matcher -> matcher.reportUnmatchedRows(share.topic() == null
+                        && job.history().rowRangesByTopic().isEmpty()));
         LogDigest input = new LogDigest();
         classifiers.forEach(classifier -> input.addBlocks(classifier.getDigest().listBlocks()));
         return createResult(input.confirmAcknowledged(acknowledged, job.source().topic(), violations));

@@ -9,6 +9,7 @@ import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.format.KeyHash;
 import dev.gangway.verifier.format.RecordDecoder;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.JobHistory;
 import dev.gangway.verifier.job.RowFormat;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,7 @@ final class RowParser {
 
     private final KeyHash recordKey = new KeyHash();
     private final KeyShare share;
+    private final JobHistory.RowRange rowRange;
     private final Job.@Nullable Window window;
     private final @Nullable RowFormat format;
     private final boolean[] isBinaryPart;
@@ -36,6 +38,7 @@ final class RowParser {
         this.violations = violations;
         Job.Source source = job.source();
         window = job.findWindow(topic);
+        rowRange = job.history().findRowRange(topic);
         List<String> keyFields;
         if (window == null) {
             format = null;
@@ -60,6 +63,9 @@ final class RowParser {
 
     /** Returns the row's event time or window end. */
     long addRow(LogRecord record) {
+        if (!rowRange.containsTime(record.timestampMs())) {
+            return record.timestampMs();
+        }
         byte[] value = record.value();
         if (value == null || !decoder.decodeValue(value)) {
             violations.addViolation(Violation.UNDECODABLE_ROW, record.topic(), record::describeLocation);

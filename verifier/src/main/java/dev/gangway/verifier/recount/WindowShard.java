@@ -2,6 +2,7 @@ package dev.gangway.verifier.recount;
 
 import dev.gangway.verifier.format.Hashes;
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.JobHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -42,6 +43,7 @@ final class WindowShard {
     private final PlainComparison plainComparison;
     private final long[] expectedRow;
     private final long startFromMs;
+    private final JobHistory.RowRange rowRange;
     private final @Nullable RuleTable ruleTable;
 
     /** The number of longs of {@link RuleInput}. */
@@ -53,13 +55,14 @@ final class WindowShard {
     private long prefetchedBits;
 
     WindowShard(Job job, Job.Window window, int maxKeyCount, Violations violations) {
+        rowRange = job.history().findRowRange(window.outputTopic());
+        startFromMs = Math.max(job.source().startFromMs(), rowRange.afterMs());
         plainComparison = new PlainComparison(
                 window,
                 job.source().isBackfill()
                         ? 0
                         : job.deduplicate() != null ? job.findRetentionMs() : MAX_COMPARED_LATENESS_MS,
-                job.source().startFromMs());
-        startFromMs = job.source().startFromMs();
+                startFromMs);
         this.window = window;
         sizes = IntStream.range(0, window.sizesMs().size())
                 .mapToObj(index -> new Size(window.sizesMs().get(index), RowMatcher.COUNTS + index, new TimeQueue()))
@@ -210,7 +213,7 @@ final class WindowShard {
     }
 
     private void expectRow(long key) {
-        if (lastWindowEnd <= startFromMs) {
+        if (lastWindowEnd <= startFromMs || !rowRange.containsTime(lastWindowEnd)) {
             return;
         }
         expectedRow[RowMatcher.KEY] = key;

@@ -74,6 +74,13 @@ public final class VerifyCommand implements Callable<Integer> {
     private @Nullable String startFrom;
 
     @Option(
+            names = "--job-status",
+            paramLabel = "FILE",
+            description =
+                    "The output of 'job status --json', for a job that was updated or reads another job's output.")
+    private @Nullable Path statusFile;
+
+    @Option(
             names = "--warm-up",
             converter = Durations.class,
             defaultValue = "0s",
@@ -134,12 +141,23 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         faultLines.forEach(Fault::parseFault);
         outageLines.forEach(Outage::parseOutage);
-        VerifyReport report = verifyJob(options.share.selectStages(JobReader.readJob(jobFile, startFrom)));
+        VerifyReport report = verifyJob(options.share.selectStages(readJob()));
         if (reportFile != null) {
             JsonFiles.writeAtomically(reportFile, report);
         }
         command.commandLine().getOut().println(printsJson ? JsonFiles.formatReport(report) : report.formatText());
         return report.verdict().isFailure() ? 1 : 0;
+    }
+
+    private Job readJob() throws IOException {
+        Job file = JobReader.readJob(jobFile, startFrom);
+        Job job = statusFile == null ? file : JobReader.readHistory(file, statusFile);
+        job.history()
+                .rowRangesByTopic()
+                .forEach((topic, range) -> command.commandLine()
+                        .getErr()
+                        .println("topic=" + topic + " is compared only after window_end=" + range.afterMs()));
+        return job;
     }
 
     private VerifyReport verifyJob(Job job) throws IOException {

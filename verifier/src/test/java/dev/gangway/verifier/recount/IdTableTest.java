@@ -3,13 +3,15 @@ package dev.gangway.verifier.recount;
 import static dev.gangway.verifier.format.Hashes.mixBits;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.verifier.job.DurationHistory;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class IdTableTest {
     @Test
     void retainsExactlyTheIdsWithinRetentionAcrossRebuilds() {
-        IdTable table = new IdTable(50_000);
+        IdTable table = new IdTable(new DurationHistory(50_000, List.of()));
         LongStream.rangeClosed(-100_000, 100_000)
                 .forEach(time -> table.putCanonical(mixBits(time), mixBits(~time), time));
 

@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.verifier.job.Job;
+import dev.gangway.verifier.job.JobReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Small logs for missing keys, jobs without an event time and jobs with a start time. */
 class JobOptionsRecountTest {
@@ -71,6 +76,26 @@ class JobOptionsRecountTest {
 
         assertThat(listViolations(createJob("time", 1000))).isEmpty();
         assertThat(listViolations(createJob("time", 1001))).containsOnly(Violation.UNEXPECTED_ROW);
+    }
+
+    /** Retention was 500 until time 1500, so only the last copy is a new event. The stage began between the two. */
+    @Test
+    void appliesTheHistoryOfAStatus(@TempDir Path directory) throws IOException {
+        LongStream.of(1000, 1400, 1600)
+                .forEach(timeMs -> addRecord("input", timeMs, null, "{'id':1,'card':7,'time':" + timeMs + "}"));
+        addRecord("unique", 1000, null, "{'id':1,'card':7,'time':1000}");
+        addRecord("unique", 1600, null, "{'id':1,'card':7,'time':1600}");
+        addRecord("counts", 1001, "7", "{'card':7,'window_end':1001,'former_count':1}");
+        Job file = createJob("time", Job.Source.EARLIEST);
+        Path status = Files.writeString(directory.resolve("status.json"), """
+                {"history": {"max_out_of_orderness": [], "retention": [{"duration_ms": 500, "until_ms": 1500}],
+                 "live_from_ms": null, "reads_output": false, "rows_after_ms": {"counts": 1500}}}""");
+        Job job = JobReader.readHistory(file, status);
+        assertThat(listViolations(job)).containsExactly(Violation.MISSING_ROW);
+
+        addRecord("counts", 1601, "7", "{'card':7,'window_end':1601,'count':1}");
+        assertThat(listViolations(job)).isEmpty();
+        assertThat(listViolations(file)).contains(Violation.MISSING_ROW, Violation.UNDECODABLE_ROW);
     }
 
     private static Job createJob(String eventTimeField, long startFromMs) {

@@ -1,0 +1,33 @@
+package dev.gangway.verifier.job;
+
+import java.util.List;
+
+/**
+ * A duration of the job file, and the values that it had before updates.
+ *
+ * @param formerValues oldest first
+ */
+public record DurationHistory(long currentMs, List<FormerValue> formerValues) {
+    /** It applies to the times below {@code untilMs}. */
+    public record FormerValue(long durationMs, long untilMs) {}
+
+    /** The largest result of any time up to {@code timeMs} minus its duration, so that an increase reverses nothing. */
+    public long subtractFrom(long timeMs) {
+        long resultMs = Long.MIN_VALUE;
+        long fromMs = Long.MIN_VALUE;
+        for (int index = 0; index < formerValues.size() && fromMs <= timeMs; index++) {
+            FormerValue former = formerValues.get(index);
+            resultMs = Math.max(resultMs, Math.min(timeMs, former.untilMs) - former.durationMs);
+            fromMs = former.untilMs;
+        }
+        return fromMs <= timeMs ? Math.max(resultMs, timeMs - currentMs) : resultMs;
+    }
+
+    public long findLargestMs() {
+        return formerValues.stream().mapToLong(FormerValue::durationMs).reduce(currentMs, Math::max);
+    }
+
+    public long findSmallestMs() {
+        return formerValues.stream().mapToLong(FormerValue::durationMs).reduce(currentMs, Math::min);
+    }
+}
