@@ -138,6 +138,7 @@ public final class NodeAssembly {
             health.completeStartup(environment.loop(), logNode::findReadinessFailure);
         });
         WarmUpThread.startLogWarmUp();
+        HeapPrefaulter.startThread();
     }
 
     private void startWorker() {
