@@ -66,11 +66,21 @@ final class Shard {
 
     private List<ReadOffset> listReadOffsets(List<RetentionPin> pins) {
         return pins.stream()
+                .filter(pin -> pin.offsets().length > 0 && hasTopic(pin.topicId()))
                 .flatMap(pin -> IntStream.range(0, pin.offsets().length)
                         .filter(partition -> hasPartition(pin.topicId(), partition))
                         .mapToObj(partition ->
                                 new ReadOffset(pin.jobName(), pin.topicId(), partition, pin.offsets()[partition])))
                 .toList();
+    }
+
+    private boolean hasTopic(int topicId) {
+        for (TopicInfo topic : topics) {
+            if (topic.id() == topicId) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Ignores a fence that is older than the newest known one. */

@@ -335,6 +335,9 @@ public final class ShardLog {
     }
 
     public long countGapBytes(long position) {
+        if (gaps.isEmpty() || gaps.lastEntry().getValue() <= position) {
+            return 0;
+        }
         return findGaps(position).entrySet().stream()
                 .mapToLong(gap -> gap.getValue() - gap.getKey())
                 .sum();
