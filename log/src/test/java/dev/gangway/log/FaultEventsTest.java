@@ -293,6 +293,17 @@ class FaultEventsTest {
     }
 
     @Test
+    void newLeaderReportsNoIrregularProducerIfTheTopicHadNoneWhenItsClockStopped() {
+        cluster.runForMs(61_000);
+        pollReports(100);
+        cluster.runForMs(200);
+        cluster.getCoordinator().appointLeader(1, "log2");
+        cluster.runForMs(100);
+
+        assertThat(pollReports(200)).isNotEmpty().noneMatch(FaultReport::irregularProducers);
+    }
+
+    @Test
     void silentNodeThatLeadsNothingIsAFault() {
         cluster.getHost("log2").cutPower();
 

@@ -199,8 +199,10 @@ public final class FaultDetector {
             } else {
                 topic.silenceStartsByReporterMs.put(peerId, pauses.getRunningTimeMs() - written.silenceMs());
             }
-            // Counted from before the report, so that its echo cannot extend the period.
-            topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
+            if (written.irregularForMs() > 0) {
+                // Counted from before the report, so that its echo cannot extend the period.
+                topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
+            }
         }
     }
 

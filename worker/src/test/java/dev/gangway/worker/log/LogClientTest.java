@@ -22,7 +22,8 @@ class LogClientTest {
     private static final Address ADDRESS = new Address("log", 1);
 
     private final Simulator simulator = new Simulator(1);
-    private final LogClient client = new LogClient(simulator.addHost("worker").start().createEnvironment());
+    private final LogClient client =
+            new LogClient(simulator.addHost("worker").start().createEnvironment());
 
     /** Records the request types of one connection. */
     private record Recorder(List<Class<?>> types) implements Connection.Listener {
