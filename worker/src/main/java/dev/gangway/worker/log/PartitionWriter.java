@@ -116,8 +116,9 @@ public final class PartitionWriter implements BatchSink {
         return (oldest == null ? sealedEnd : oldest.start()).time();
     }
 
-    /** Returns a range whose answer goes to {@link #handleAnswer} like any other. */
+    /** Returns a range whose answer goes to {@link #handleAnswer}. Ranges wait for it, as after a refusal. */
     LogRequest.Range sendQuery() {
+        refused = true;
         unansweredCount++;
         return LogRequest.Range.createQuery(topicId, partition);
     }

@@ -64,7 +64,7 @@ final class PipelinedShuffleTest {
                 Watermarks.MIN,
                 new int[] {1},
                 new int[0]);
-        return MemberFixture.buildDeployment(spec, MEMBERS, stage);
+        return MemberFixture.buildDeployment(spec, MEMBERS, stage, MemberFixture.NO_COMMIT);
     }
 
     private static ByteBuf answerRequest(LogRequest request) {
