@@ -22,13 +22,13 @@ import dev.gangway.protocol.wire.BinaryFormat;
 final class ControlFormats {
     static final int VERSION = 4;
 
-    static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
+    private static final BinaryFormat<SourceCheckpoint> CHECKPOINT = new BinaryFormat<>(
             SourceCheckpoint.class,
             (out, checkpoint) ->
                     writeBytes(out.writeInt(checkpoint.partition()).writeLong(checkpoint.offset()), checkpoint.state()),
             in -> new SourceCheckpoint(in.readInt(), in.readLong(), readBytes(in)));
 
-    static final BinaryFormat<EmitPosition> EMIT_POSITION = new BinaryFormat<>(
+    private static final BinaryFormat<EmitPosition> EMIT_POSITION = new BinaryFormat<>(
             EmitPosition.class,
             (out, position) -> out.writeInt(position.stageId())
                     .writeInt(position.keyGroup())

@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CoordinatorMessage {
     MessageCodec<CoordinatorMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.PREPARE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE, PrepareFormat.FORMAT),
+            List.of(ControlFormats.PREPARE_EPOCH, ControlFormats.HEARTBEAT, ControlFormats.PROBE),
             List.of(
                     NotLeader.class,
                     Topology.class,
                     LogAssignment.class,
+                    Prepare.class,
                     Start.class,
                     Abort.class,
                     Preload.class,

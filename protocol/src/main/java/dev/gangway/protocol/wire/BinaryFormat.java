@@ -2,7 +2,6 @@ package dev.gangway.protocol.wire;
 
 import dev.gangway.runtime.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,14 +56,6 @@ public record BinaryFormat<T>(Class<T> type, BiConsumer<ByteBuf, T> writer, Func
         byte[] bytes = new byte[readCount(buffer, 1)];
         buffer.readBytes(bytes);
         return bytes;
-    }
-
-    public static void writeString(ByteBuf buffer, String text) {
-        writeBytes(buffer, text.getBytes(StandardCharsets.UTF_8));
-    }
-
-    public static String readString(ByteBuf buffer) {
-        return new String(readBytes(buffer), StandardCharsets.UTF_8);
     }
 
     void writeValue(ByteBuf buffer, Object value) {

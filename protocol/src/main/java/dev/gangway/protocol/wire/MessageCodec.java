@@ -9,19 +9,25 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.runtime.MalformedFrameException;
+import dev.gangway.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one family of message records.
  *
  * <p>Layout: version (1 byte), type index (1 byte), the record, then an optional raw payload up to the end of the
- * frame. A record without a {@link BinaryFormat} is a length (4 bytes) and CBOR. The type index is the position among
+ * frame. A record without a {@link BinaryFormat} is whether it is compressed (1 byte), a length (4 bytes) and CBOR. The type index is the position among
  * the binary formats and then the other types.
  */
 public final class MessageCodec<M> {
@@ -29,6 +35,9 @@ public final class MessageCodec<M> {
 
     /** Fits most messages; the buffer grows for the others. */
     private static final int INITIAL_MESSAGE_BYTES = 256;
+
+    /** A restart waits while the coordinator sends a topology and a deployment to every worker. */
+    private static final int MIN_COMPRESSED_BYTES = 2 << 10;
 
     /** Writes each record without a {@link JsonFormat} as an array, since field names would be most of a deployment or a topology. */
     private static final ObjectMapper MAPPER = new CBORMapper()
@@ -96,27 +105,46 @@ public final class MessageCodec<M> {
         }
     }
 
-    /** Also for a field of a message with a binary format. */
-    public static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
+    private static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
         ObjectWriter writer = MAPPER.writerFor(type);
         ObjectReader reader = MAPPER.readerFor(type);
         return new BinaryFormat<>(
                 type,
-                (buffer, message) -> BinaryFormat.writeBytes(buffer, writeCbor(writer, message)),
-                buffer -> type.cast(readCbor(reader, BinaryFormat.readBytes(buffer))));
+                (buffer, message) -> writeCbor(writer, message, buffer),
+                buffer -> type.cast(readCbor(reader, buffer)));
     }
 
-    private static byte[] writeCbor(ObjectWriter writer, Object message) {
+    private static void writeCbor(ObjectWriter writer, Object message, ByteBuf buffer) {
         try {
-            return writer.writeValueAsBytes(message);
+            byte[] body = writer.writeValueAsBytes(message);
+            boolean compressed = body.length >= MIN_COMPRESSED_BYTES && body.length <= Network.MAX_FRAME_BYTES;
+            BinaryFormat.writeBytes(buffer.writeBoolean(compressed), compressed ? compressBody(body) : body);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static Object readCbor(ObjectReader reader, byte[] body) {
+    private static byte[] compressBody(byte[] body) throws IOException {
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (InputStream input = new DeflaterInputStream(new ByteArrayInputStream(body), deflater, body.length)) {
+            return input.readAllBytes();
+        } finally {
+            deflater.end();
+        }
+    }
+
+    /** A body that would not fit a frame is truncated, and so undecodable. */
+    private static byte[] decompressBody(byte[] body) throws IOException {
+        try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(body))) {
+            return input.readNBytes(Network.MAX_FRAME_BYTES);
+        }
+    }
+
+    private static Object readCbor(ObjectReader reader, ByteBuf buffer) {
+        boolean compressed = buffer.readBoolean();
+        byte[] body = BinaryFormat.readBytes(buffer);
         try {
-            Object message = reader.readValue(body);
+            Object message = reader.readValue(compressed ? decompressBody(body) : body);
             if (message == null) {
                 throw new MalformedFrameException("the message is null");
             }

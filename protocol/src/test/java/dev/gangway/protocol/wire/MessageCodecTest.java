@@ -23,7 +23,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -90,7 +92,7 @@ final class MessageCodecTest {
                 6,
                 7,
                 new int[] {8},
-                new int[] {9},
+                IntStream.range(0, 2_000).map(keyGroup -> keyGroup / 4).toArray(),
                 List.of(new Deployment.Stage(10, 11, 12, 13, new int[] {14}, new int[] {15})),
                 16,
                 17,
@@ -102,6 +104,13 @@ final class MessageCodecTest {
                         24,
                         List.of(new SourceCheckpoint(25, 26, new byte[] {27})),
                         List.of(new EmitPosition(28, 29, 30))));
+    }
+
+    @Test
+    void compressesALargeMessage() {
+        LogResponse message = new LogResponse.Failure(1, LogResponse.Code.RETRY, "x".repeat(100_000));
+        assertThat(LogResponse.CODEC.encodeMessage(ALLOCATOR, message).readableBytes())
+                .isLessThan(1_000);
     }
 
     @ParameterizedTest
