@@ -82,6 +82,7 @@ final class FaultInjector {
     void injectFault(Fault fault) throws Exception {
         JsonNode status = cluster.getStatus();
         List<JsonNode> nodes = selectNodes(status, fault.target());
+        long statusTime = System.currentTimeMillis();
         long attempt =
                 cluster.getJobStatus(Workload.JOB_NAME).required("attempt").asLong();
         Report.printLine(
@@ -111,9 +112,15 @@ final class FaultInjector {
         intervals.add(new Interval(fault, startTime, endTime));
         if (fault.target() == Target.LOG_LEADER || fault.target() == Target.COORDINATOR_LEADER) {
             JsonNode job = cluster.getJobStatus(Workload.JOB_NAME);
+            // After an earlier fault of a worker, the job grows back at a time of its own choice.
+            long growthCount = job.path("recent_restarts")
+                    .valueStream()
+                    .filter(restart -> restart.path("time_ms").asLong() >= statusTime
+                            && restart.path("cause").asText().startsWith("planned move: parallelism"))
+                    .count();
             report.checkPromise(
                     "a log or coordinator failover restarts no group",
-                    job.required("attempt").asLong() == attempt,
+                    job.required("attempt").asLong() - attempt <= growthCount,
                     job::toString);
         }
     }

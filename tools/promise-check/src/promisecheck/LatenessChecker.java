@@ -98,7 +98,7 @@ record LatenessChecker(
 
     /**
      * A producer is protected from the end of a second with gaps of at most 50 ms in every partition, until it is
-     * more than producer_timeout behind outside a fault. The schedule has no idle periods, so every gap is a pause.
+     * more than producer_timeout behind outside a fault of the log. The schedule has no idle periods, so every gap is a pause.
      */
     private void checkProducer(List<ClassifiedRecord> records, Map<String, Long> causeCounts) {
         long[] lastAppendTimes = new long[workload.partitionCount()];
@@ -109,7 +109,9 @@ record LatenessChecker(
         for (ClassifiedRecord record : records) {
             SentRecord sent = record.sent();
             long lagMs = sent.appendTime - Arrays.stream(newestEventTimes).min().orElseThrow();
-            boolean isInFault = faults.stream().anyMatch(fault -> fault.containsTime(sent.appendTime));
+            boolean isInFault = faults.stream()
+                    .anyMatch(interval ->
+                            interval.fault().target().includesLogNode() && interval.containsTime(sent.appendTime));
             if (sent.appendTime - Arrays.stream(lastAppendTimes).min().orElseThrow() > ACTIVE_GAP_MS) {
                 regularSince = sent.appendTime;
             }
