@@ -35,7 +35,7 @@ public final class BridgeCommand {
                             names = "--progress-interval",
                             paramLabel = "DURATION",
                             defaultValue = "100ms",
-                            description = "Advance the watermark this often (default 100ms).")
+                            description = "Advance the watermark at least this often (default 100ms).")
                     Duration progressInterval)
             throws IOException, InterruptedException {
         if (progressInterval.isZero()) {

@@ -11,36 +11,35 @@ final class RetryHolds {
     /** The progress while nothing is known about the time before the bridge's start. */
     static final long NO_PROGRESS = Long.MIN_VALUE;
 
-    /** A shorter delay of a probe is not a fault. */
-    private static final long MAX_PROBE_DELAY_MS = 200;
+    /** A probe that takes up to this much longer than the fastest one is not a fault. */
+    private static final long MAX_PROBE_DELAY_MS = 30;
 
-    private final long intervalMs;
     private final long retryTimeoutMs;
     private final List<Hold> holds = new ArrayList<>();
     private long previousStartMs = NO_PROGRESS;
-    private long previousEndMs;
+    private long minDurationMs = Long.MAX_VALUE;
 
     private record Hold(long progressMs, long expiryMs) {}
 
-    RetryHolds(long intervalMs, long retryTimeoutMs) {
-        this.intervalMs = intervalMs;
+    RetryHolds(long retryTimeoutMs) {
         this.retryTimeoutMs = retryTimeoutMs;
     }
 
     /**
      * Returns the progress that the end offsets of a successful probe cover.
      *
+     * @param dueMs when the probe should have started. A later start may be a pause that the producers have shared
      * @param afterFault whether a leader has changed or a probe has failed since the previous successful one
      */
-    long observeProbe(long startMs, long endMs, boolean afterFault) {
-        long delayMs = endMs - previousEndMs - intervalMs;
+    long observeProbe(long dueMs, long startMs, long endMs, boolean afterFault) {
+        minDurationMs = Math.min(minDurationMs, endMs - startMs);
+        long delayMs = endMs - dueMs - minDurationMs;
         if (afterFault || previousStartMs == NO_PROGRESS) {
             holds.add(new Hold(previousStartMs, endMs + retryTimeoutMs));
         } else if (delayMs > MAX_PROBE_DELAY_MS) {
             holds.add(new Hold(previousStartMs, endMs + Math.min(2 * delayMs, retryTimeoutMs)));
         }
         previousStartMs = startMs;
-        previousEndMs = endMs;
         holds.removeIf(hold -> hold.expiryMs <= startMs);
         return holds.stream().mapToLong(Hold::progressMs).reduce(startMs, Math::min);
     }

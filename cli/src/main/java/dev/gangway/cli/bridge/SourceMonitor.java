@@ -24,17 +24,40 @@ final class SourceMonitor implements AutoCloseable {
         }
     }
 
+    /** The distance between two barriers of a job. */
+    private static final long MIN_INTERVAL_MS = 10;
+
     private final Endpoint source;
+    private final long maxIntervalMs;
     private final RetryHolds holds;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
     private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
     private boolean failed;
+    private long previousStartMs;
+    private long previousOffsetSum;
     private volatile @Nullable Probe latestProbe;
 
-    SourceMonitor(Endpoint source, Duration interval, Duration retryTimeout) {
+    SourceMonitor(Endpoint source, Duration maxInterval, Duration retryTimeout) {
         this.source = source;
-        holds = new RetryHolds(interval.toMillis(), retryTimeout.toMillis());
-        var unused = executor.scheduleWithFixedDelay(this::probeSource, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        maxIntervalMs = maxInterval.toMillis();
+        holds = new RetryHolds(retryTimeout.toMillis());
+        scheduleProbe(0);
+    }
+
+    /**
+     * Each probe costs a record in every partition that has no other, so there is about one for each record of a partition.
+     *
+     * @param recordCount how many the topic has received within {@code elapsedMs}
+     */
+    static long computeDelayMs(long elapsedMs, long recordCount, int partitionCount, long maxIntervalMs) {
+        return recordCount <= 0
+                ? maxIntervalMs
+                : Math.min(maxIntervalMs, Math.max(MIN_INTERVAL_MS, elapsedMs * partitionCount / recordCount));
+    }
+
+    private void scheduleProbe(long delayMs) {
+        long dueMs = getMonotonicTimeMs() + delayMs;
+        var unused = executor.schedule(() -> scheduleProbe(probeSource(dueMs)), delayMs, TimeUnit.MILLISECONDS);
     }
 
     static long getMonotonicTimeMs() {
@@ -47,7 +70,8 @@ final class SourceMonitor implements AutoCloseable {
         return latestProbe;
     }
 
-    private void probeSource() {
+    /** Returns the delay until the next probe. */
+    private long probeSource(long dueMs) {
         long startMs = getMonotonicTimeMs();
         try {
             TopicDescription topic = source.describeTopic();
@@ -60,15 +84,21 @@ final class SourceMonitor implements AutoCloseable {
                 afterFault |= !epoch.equals(leaderEpochs.put(end.getKey(), epoch));
             }
             failed = false;
-            long progressMs = holds.observeProbe(startMs, getMonotonicTimeMs(), afterFault);
+            long progressMs = holds.observeProbe(dueMs, startMs, getMonotonicTimeMs(), afterFault);
             if (progressMs != RetryHolds.NO_PROGRESS) {
                 latestProbe = new Probe(topic.topicId(), endOffsets, progressMs);
             }
+            long offsetSum = endOffsets.values().stream().mapToLong(Long::longValue).sum();
+            long delayMs = computeDelayMs(startMs - previousStartMs, offsetSum - previousOffsetSum, endOffsets.size(), maxIntervalMs);
+            previousStartMs = startMs;
+            previousOffsetSum = offsetSum;
+            return delayMs;
         } catch (RuntimeException error) {
             if (!failed && !executor.isShutdown()) {
                 Sessions.printStatus("results wait for " + source + ": " + Sessions.describeError(error));
             }
             failed = true;
+            return maxIntervalMs;
         }
     }
 

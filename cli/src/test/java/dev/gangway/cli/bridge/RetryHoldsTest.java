@@ -8,13 +8,13 @@ class RetryHoldsTest {
     private static final long INTERVAL_MS = 100;
     private static final long RETRY_TIMEOUT_MS = 12_000;
 
-    private final RetryHolds holds = new RetryHolds(INTERVAL_MS, RETRY_TIMEOUT_MS);
+    private final RetryHolds holds = new RetryHolds(RETRY_TIMEOUT_MS);
 
     /** Returns the progress of the last probe. */
     private long probeRegularly(long fromMs, long toMs) {
         long progressMs = 0;
         for (long timeMs = fromMs; timeMs <= toMs; timeMs += INTERVAL_MS) {
-            progressMs = holds.observeProbe(timeMs, timeMs, false);
+            progressMs = holds.observeProbe(timeMs, timeMs, timeMs, false);
         }
         return progressMs;
     }
@@ -23,16 +23,34 @@ class RetryHoldsTest {
     void waitsForRetriesAfterTheStartAndAfterAFault() {
         assertThat(probeRegularly(0, 11_900)).isEqualTo(RetryHolds.NO_PROGRESS);
         assertThat(probeRegularly(12_000, 20_000)).isEqualTo(20_000);
-        assertThat(holds.observeProbe(20_100, 20_100, true)).isEqualTo(20_000);
+        assertThat(holds.observeProbe(20_100, 20_100, 20_100, true)).isEqualTo(20_000);
         assertThat(probeRegularly(20_200, 32_000)).isEqualTo(20_000);
         assertThat(probeRegularly(32_100, 32_100)).isEqualTo(32_100);
+    }
+
+    @Test
+    void briefPauseHoldsProgressButADistantClusterDoesNot() {
+        for (long startMs = 0; startMs <= 20_000; startMs += INTERVAL_MS) {
+            assertThat(holds.observeProbe(startMs, startMs, startMs + 80, false)).isIn(RetryHolds.NO_PROGRESS, startMs);
+        }
+        assertThat(holds.observeProbe(20_100, 20_100, 20_240, false)).isEqualTo(20_000);
+        assertThat(holds.observeProbe(20_250, 20_250, 20_330, false)).isEqualTo(20_000);
+        assertThat(holds.observeProbe(20_400, 20_400, 20_480, false)).isEqualTo(20_400);
+    }
+
+    @Test
+    void probesAsOftenAsEachPartitionHasARecord() {
+        assertThat(SourceMonitor.computeDelayMs(100, 0, 4, INTERVAL_MS)).isEqualTo(INTERVAL_MS);
+        assertThat(SourceMonitor.computeDelayMs(100, 8, 4, INTERVAL_MS)).isEqualTo(50);
+        assertThat(SourceMonitor.computeDelayMs(100, 1_000, 4, INTERVAL_MS)).isEqualTo(10);
+        assertThat(SourceMonitor.computeDelayMs(100, 1_000, 4, 2)).isEqualTo(2);
     }
 
     @Test
     void slowProbesDelayProgressWithoutStoppingIt() {
         probeRegularly(0, 20_000);
         for (long startMs = 20_100; startMs < 40_000; startMs += 1_100) {
-            assertThat(holds.observeProbe(startMs, startMs + 1_000, false)).isBetween(startMs - 4_000, startMs - 1);
+            assertThat(holds.observeProbe(startMs, startMs, startMs + 1_000, false)).isBetween(startMs - 4_000, startMs - 1);
         }
     }
 }
