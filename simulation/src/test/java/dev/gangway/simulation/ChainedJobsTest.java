@@ -96,6 +96,36 @@ class ChainedJobsTest {
                 .contains("while job reader reads that topic");
     }
 
+    /** The rows that the reader has read are gone from all replicas, and later rows take their offsets. */
+    @Test
+    void readerContinuesAfterAConsentToLostRows() {
+        fixture.submitJob(createWriter(JobSpec.Mode.LIVE, CARDS));
+        fixture.submitJob(createReader("writer-unique", "time", "merchant"));
+        fixture.startTraffic();
+        base.runForSeconds(1);
+        base.getLogNode(2).killProcess();
+        base.runForSeconds(6);
+        base.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        for (int shardId : base.cluster.getTopic("writer-unique").shardIds()) {
+            base.getLogNode(0).getDisk().deletePath("shards/" + shardId);
+            base.getLogNode(1).getDisk().deletePath("shards/" + shardId);
+        }
+        base.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        base.runForSeconds(5);
+
+        assertThat(base.acceptDataLoss().jobs())
+                .anyMatch(job -> job.name().equals("reader") && job.effect().contains("has read at least"));
+
+        long consentMs = fixture.getTimeMs();
+        base.runForSeconds(2);
+        fixture.stopSending("reader");
+        assertThat(fixture.readRows("chained"))
+                .doesNotHaveDuplicates()
+                .filteredOn(row -> CountingFixture.findFirstRowTime(List.of(row)) >= consentMs)
+                .isNotEmpty()
+                .hasSameSizeAs(fixture.recountRows("merchant", consentMs));
+    }
+
     @Test
     void readerFinishesWithABackfill() {
         IntStream.range(0, 100).forEach(index -> fixture.sendEvent(1, 1_000_000 - index * 100L));

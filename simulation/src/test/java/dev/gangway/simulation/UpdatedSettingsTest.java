@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
@@ -104,6 +105,22 @@ class UpdatedSettingsTest {
                 .allMatch(row -> row.contains("late"))
                 .map(row -> row.replaceFirst(".*\"event_id\":\"(\\d+)\".*", "$1"))
                 .containsExactlyInAnyOrder("1", "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-48, 48})
+    void outOfOrdernessSwitchesByTheClockOfTheLog(int offsetHours) {
+        fixture.submitJob(createJob(9_000, 3_000, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(5);
+        base.cluster.getCoordinators().forEach(host -> host.setClockOffset(Duration.ofHours(offsetHours)));
+        long updateMs = fixture.getTimeMs();
+
+        JobStatus status = fixture.updateJob(createJob(9_000, 100, CARDS));
+
+        assertThat(status.history().maxOutOfOrderness())
+                .singleElement()
+                .satisfies(former -> assertThat(former.untilMs()).isBetween(updateMs + 200, fixture.getTimeMs() + 300));
     }
 
     /** The fill of the added stage reads across all of the updates. */

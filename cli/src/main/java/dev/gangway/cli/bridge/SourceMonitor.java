@@ -88,8 +88,10 @@ final class SourceMonitor implements AutoCloseable {
             if (progressMs != RetryHolds.NO_PROGRESS) {
                 latestProbe = new Probe(topic.topicId(), endOffsets, progressMs);
             }
-            long offsetSum = endOffsets.values().stream().mapToLong(Long::longValue).sum();
-            long delayMs = computeDelayMs(startMs - previousStartMs, offsetSum - previousOffsetSum, endOffsets.size(), maxIntervalMs);
+            long offsetSum =
+                    endOffsets.values().stream().mapToLong(Long::longValue).sum();
+            long delayMs = computeDelayMs(
+                    startMs - previousStartMs, offsetSum - previousOffsetSum, endOffsets.size(), maxIntervalMs);
             previousStartMs = startMs;
             previousOffsetSum = offsetSum;
             return delayMs;

@@ -31,7 +31,8 @@ class RetryHoldsTest {
     @Test
     void briefPauseHoldsProgressButADistantClusterDoesNot() {
         for (long startMs = 0; startMs <= 20_000; startMs += INTERVAL_MS) {
-            assertThat(holds.observeProbe(startMs, startMs, startMs + 80, false)).isIn(RetryHolds.NO_PROGRESS, startMs);
+            assertThat(holds.observeProbe(startMs, startMs, startMs + 80, false))
+                    .isIn(RetryHolds.NO_PROGRESS, startMs);
         }
         assertThat(holds.observeProbe(20_100, 20_100, 20_240, false)).isEqualTo(20_000);
         assertThat(holds.observeProbe(20_250, 20_250, 20_330, false)).isEqualTo(20_000);
@@ -50,7 +51,8 @@ class RetryHoldsTest {
     void slowProbesDelayProgressWithoutStoppingIt() {
         probeRegularly(0, 20_000);
         for (long startMs = 20_100; startMs < 40_000; startMs += 1_100) {
-            assertThat(holds.observeProbe(startMs, startMs, startMs + 1_000, false)).isBetween(startMs - 4_000, startMs - 1);
+            assertThat(holds.observeProbe(startMs, startMs, startMs + 1_000, false))
+                    .isBetween(startMs - 4_000, startMs - 1);
         }
     }
 }

@@ -123,7 +123,7 @@ final class ShardLossRecovery {
             if (job.state().hasEnded()) {
                 if (reads && !sealed && job.state() == JobState.FINISHED) {
                     // If it continues as a live job, the records at the lost offsets are new.
-                    InputLosses.rewindInput(transaction, job, findEnd(shard).endOffsets());
+                    InputLosses.rewindInput(transaction, job, findEndOffsets(job, shard));
                 }
             } else if (reads && sealed) {
                 addEffect(job, "fails if it still needs the lost input of shard " + shard.id());
@@ -143,7 +143,7 @@ final class ShardLossRecovery {
     }
 
     private void rewindJob(Job job, ShardInfo shard) {
-        Map<Integer, Long> endOffsets = findEnd(shard).endOffsets();
+        Map<Integer, Long> endOffsets = findEndOffsets(job, shard);
         long lostCount = 0;
         for (SourceCheckpoint checkpoint : job.committed().checkpoints()) {
             lostCount +=
@@ -158,6 +158,11 @@ final class ShardLossRecovery {
                         + (job.spec().source().mode() == JobSpec.Mode.BACKFILL
                                 ? "ends before their offsets"
                                 : "reads the new records at their offsets"));
+    }
+
+    /** Of the partitions of the job's input. */
+    private Map<Integer, Long> findEndOffsets(Job job, ShardInfo shard) {
+        return findEnd(shard).endOffsets().getOrDefault(job.definition().inputTopicId(), Map.of());
     }
 
     /** The end of the log that the election will adopt. */

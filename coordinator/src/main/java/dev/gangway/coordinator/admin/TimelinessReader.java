@@ -109,16 +109,9 @@ final class TimelinessReader {
         return holder == null ? null : holder.hold();
     }
 
-    /** The median over the live log nodes, or the last one if there are none. This coordinator's own wall clock may be wrong. */
+    /** It keeps its last value while no log node is alive. */
     private long estimateLogClockOffsetMs() {
-        long[] offsetsMs = membership.getLogNodes().stream()
-                .filter(node -> membership.findLiveLogNode(node.getNodeId()) != null)
-                .mapToLong(node -> node.getClockOffsetMs() - node.getHeartbeat().clockErrorMs())
-                .sorted()
-                .toArray();
-        if (offsetsMs.length > 0) {
-            logClockOffsetMs = offsetsMs[offsetsMs.length / 2];
-        }
+        membership.estimateLogTimeMs().ifPresent(timeMs -> logClockOffsetMs = timeMs - clock.getWallClockMs());
         return logClockOffsetMs;
     }
 

@@ -35,6 +35,11 @@ public final class LogSession extends Session {
         return heartbeat;
     }
 
+    /** {@code nowMs} is a time of the leader's clock. */
+    long estimateLogTimeMs(long nowMs) {
+        return heartbeat.wallClockMs() - heartbeat.clockErrorMs() + nowMs - lastHeartbeatMs;
+    }
+
     public @Nullable ShardReport findReport(int shardId) {
         return reports.get(shardId);
     }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,17 @@ public final class Membership {
     public @Nullable LogSession findLiveLogNode(String nodeId) {
         LogSession session = logNodes.get(nodeId);
         return session != null && session.isAlive() ? session : null;
+    }
+
+    /** The median over the live log nodes, if there is one. This coordinator's own wall clock may be wrong. */
+    public OptionalLong estimateLogTimeMs() {
+        long[] timesMs = getLogNodes().stream()
+                .filter(node -> findLiveLogNode(node.getNodeId()) != null
+                        && node.getHeartbeat().wallClockMs() != 0)
+                .mapToLong(node -> node.estimateLogTimeMs(clock.getTimeMs()))
+                .sorted()
+                .toArray();
+        return timesMs.length == 0 ? OptionalLong.empty() : OptionalLong.of(timesMs[timesMs.length / 2]);
     }
 
     public boolean isAwaited(String nodeId) {

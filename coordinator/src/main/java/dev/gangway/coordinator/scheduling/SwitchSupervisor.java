@@ -111,7 +111,7 @@ public final class SwitchSupervisor {
                 new Change.UpdateFence(job.id(), endWatermark, job.fence().pendingSwitch()));
         InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
-            JobSwitches.completeHistory(transaction, job.id(), endWatermark, clock.getWallClockMs());
+            JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
         }
     }
 
@@ -144,7 +144,7 @@ public final class SwitchSupervisor {
                     "Job {} switches at watermark={}",
                     job.spec().name(),
                     job.committed().watermark());
-            JobSwitches.endSwitch(transaction, job, committed, nowMs);
+            JobSwitches.endSwitch(transaction, job, committed, estimateLogTimeMs());
             if (job.needsSlots()) {
                 scheduler.deployJob(
                         transaction,
@@ -157,6 +157,11 @@ public final class SwitchSupervisor {
                                                 .equals(pending.definition().spec())));
             }
         };
+    }
+
+    /** A new max_out_of_orderness must not apply to a batch that has been read: that could change the holds after it. */
+    private long estimateLogTimeMs() {
+        return membership.estimateLogTimeMs().orElse(clock.getWallClockMs());
     }
 
     /** Whether a removed stage still has rows to emit, or a fill is about to catch up. */
@@ -174,7 +179,7 @@ public final class SwitchSupervisor {
         // A fill that has not caught up keeps committed_watermark behind the other stages' rows.
         boolean endsTogether =
                 reached && job.progress().visibleWatermark() >= job.committed().watermark();
-        JobSwitches.endSwitch(transaction, job, reached, clock.getWallClockMs());
+        JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
         JobTransitions.stopJob(
                 transaction,
                 transaction.getMetadata().getJob(job.id()),

@@ -223,21 +223,22 @@ final class ShardRegistry implements PeerHandler.Node {
         return topicsById.get(topicId);
     }
 
-    /** Null unless the shard is a loaded input shard. */
+    /** Null unless the shard is loaded, and a job can read it. */
     @Nullable
     InputEnd findInputEnd(int shardId) {
         Shard shard = shards.get(shardId);
         ShardStore store = shard == null ? null : shard.getReplica().getStore();
-        if (shard == null || store == null || shard.getInfo().kind() != TopicKind.INPUT) {
+        if (shard == null || store == null || shard.getInfo().kind() == TopicKind.CHANGELOG) {
             return null;
         }
         PartitionTable partitions = store.getState().getPartitions();
-        Map<Integer, Long> endOffsets = new TreeMap<>();
+        Map<Integer, Map<Integer, Long>> endOffsets = new TreeMap<>();
         for (TopicInfo topic : shard.getTopics()) {
             IntStream.range(0, topic.partitionCount())
                     .filter(partition -> topic.findShardId(partition) == shardId)
-                    .forEach(partition -> endOffsets.put(
-                            partition, partitions.getNextOffset(partitions.findOrdinal(topic.id(), partition))));
+                    .forEach(partition -> endOffsets
+                            .computeIfAbsent(topic.id(), id -> new TreeMap<>())
+                            .put(partition, partitions.getNextOffset(partitions.findOrdinal(topic.id(), partition))));
         }
         LogPosition end = new LogPosition(
                 store.getState().getTerms().findLastTerm(), store.getLog().getEndPosition());

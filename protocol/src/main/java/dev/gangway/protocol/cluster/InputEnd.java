@@ -3,8 +3,8 @@ package dev.gangway.protocol.cluster;
 import java.util.Map;
 
 /**
- * Where one replica of an input shard ends. Offsets from there on are assigned again if the shard continues from it.
+ * Where one replica of an input or output shard ends. Offsets from there on are assigned again if the shard continues from it.
  *
- * @param endOffsets by partition
+ * @param endOffsets by topic id and partition
  */
-public record InputEnd(int shardId, LogPosition position, Map<Integer, Long> endOffsets) {}
+public record InputEnd(int shardId, LogPosition position, Map<Integer, Map<Integer, Long>> endOffsets) {}

@@ -25,7 +25,7 @@ public record UpdateHistory(
     /** In place of a time that is known only when the job's writers are fenced. */
     public static final long PENDING = Watermarks.MAX;
 
-    /** Covers the difference between the coordinator's clock and the log's. */
+    /** Covers the error of the coordinator's estimate of the log's clock. */
     private static final long CLOCK_MARGIN_MS = 250;
 
     /** Records the values of {@code old} that {@code update} changes. */
