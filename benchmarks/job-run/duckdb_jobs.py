@@ -72,7 +72,7 @@ def run_job(database, job, file, output_directory):
         if topic is None:
             database.sql(f"CREATE TABLE events AS {query}")
         else:
-            database.sql(f"COPY (SELECT '{topic}' AS topic, {query}) TO '{output_directory}/{topic}.jsonl' (FORMAT json)")
+            database.sql(f"COPY (SELECT '{topic}' AS topic, {query}) TO '{output_directory}/{topic}.jsonl' (FORMAT json, USE_TMP_FILE false)")
 
 
 def main():

@@ -87,7 +87,7 @@ final class StageRun {
 
     private void streamRows(List<Integer> keyGroups, Consumer<ByteWriter> output) {
         // More runnable threads than cores would starve the merge and the compiler.
-        Semaphore cores = new Semaphore(resources.threadCount(), true);
+        Semaphore cores = new Semaphore(resources.threadCount() + 2, true);
         try (TaskPool pool = new TaskPool(Math.max(1, keyGroups.size()))) {
             for (int keyGroup : keyGroups) {
                 BlockQueue queue = new BlockQueue();

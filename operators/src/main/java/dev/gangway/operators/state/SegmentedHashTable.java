@@ -32,7 +32,6 @@ public abstract class SegmentedHashTable {
 
     private final HashTableScratch scratch = HashTableScratch.getCurrent();
     private final MemoryAccount memory;
-    private final int slotWeight;
     private long[][] directory = {EMPTY_SEGMENT};
     private int directoryDepth;
     private int segmentCount = 1;
@@ -47,12 +46,6 @@ public abstract class SegmentedHashTable {
     private long prefetchSum;
 
     protected SegmentedHashTable(MemoryAccount memory) {
-        this(memory, 1);
-    }
-
-    /** Each live slot counts {@code slotWeight} times in the load factors of {@link SegmentSizing}. */
-    protected SegmentedHashTable(MemoryAccount memory, int slotWeight) {
-        this.slotWeight = slotWeight;
         this.memory = memory;
     }
 
@@ -228,7 +221,7 @@ public abstract class SegmentedHashTable {
         if (liveCount == 0 && slotCount > 0) {
             clearSlots();
         }
-        if (!SegmentSizing.needsShrink(slotCount, slotWeight * liveCount, segmentCount)) {
+        if (!SegmentSizing.needsShrink(slotCount, liveCount, segmentCount)) {
             return false;
         }
         sweepNextSegment();
@@ -246,21 +239,17 @@ public abstract class SegmentedHashTable {
         long[] segment = getSegment(hash);
         int depth = (int) segment[DEPTH_INDEX];
         long oldSlotCount = slotCount == 0 ? 0 : segment[SLOT_COUNT_INDEX];
-        if (SegmentSizing.canReuseArray(oldSlotCount, slotWeight * liveCount)) {
+        if (SegmentSizing.canReuseArray(oldSlotCount, liveCount)) {
             Arrays.fill(segment, FIRST_SLOT_INDEX, segment.length, 0);
-            segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(oldSlotCount, hash) / slotWeight;
+            segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(oldSlotCount, hash);
             fillSegment(segment, liveSlots, 0, liveCount);
             return;
         }
         countSegment(oldSlotCount, -1);
-        if (maySplit && SegmentSizing.needsSplit(slotWeight * liveCount, depth)) {
+        if (maySplit && SegmentSizing.needsSplit(liveCount, depth)) {
             splitSegment(hash, depth, liveSlots, liveCount);
         } else {
-            fillSegment(
-                    installSegment(hash, depth, SegmentSizing.chooseSlotCount(slotWeight * liveCount)),
-                    liveSlots,
-                    0,
-                    liveCount);
+            fillSegment(installSegment(hash, depth, SegmentSizing.chooseSlotCount(liveCount)), liveSlots, 0, liveCount);
         }
     }
 
@@ -280,11 +269,10 @@ public abstract class SegmentedHashTable {
                 liveSlots[lowerCount++] = slot;
             }
         }
-        long[] lower =
-                installSegment(hash & ~splitBit, depth + 1, SegmentSizing.chooseSlotCount(slotWeight * lowerCount));
+        long[] lower = installSegment(hash & ~splitBit, depth + 1, SegmentSizing.chooseSlotCount(lowerCount));
         fillSegment(lower, liveSlots, 0, lowerCount);
-        long[] upper = installSegment(
-                hash | splitBit, depth + 1, SegmentSizing.chooseSlotCount(slotWeight * (liveCount - lowerCount)));
+        long[] upper =
+                installSegment(hash | splitBit, depth + 1, SegmentSizing.chooseSlotCount(liveCount - lowerCount));
         fillSegment(upper, liveSlots, lowerCount, liveCount);
         segmentCount++;
     }
@@ -294,7 +282,7 @@ public abstract class SegmentedHashTable {
         long[] segment = new long[FIRST_SLOT_INDEX + segmentSlotCount];
         segment[SLOT_COUNT_INDEX] = segmentSlotCount;
         segment[DEPTH_INDEX] = depth;
-        segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(segmentSlotCount, hash) / slotWeight;
+        segment[REMAINING_INSERTS_INDEX] = SegmentSizing.chooseInsertLimit(segmentSlotCount, hash);
         int directorySpan = 1 << (directoryDepth - depth);
         int first = getDirectoryIndex(hash) & -directorySpan;
         Arrays.fill(directory, first, first + directorySpan, segment);
