@@ -2,8 +2,8 @@ package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.format.Key;
 import dev.gangway.operators.state.EntryCursor;
+import dev.gangway.operators.state.LogIndex;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.state.SegmentedHashTable;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.job.UpdatedDuration;
 import java.util.Arrays;
@@ -11,20 +11,13 @@ import java.util.Arrays;
 /**
  * The ids of one key group's canonical copies: a log in time order, and a hash index of each id's newest entry.
  *
- * <p>A slot is one long: 29 bits of the hash, then the low 35 bits of a log position. Expiry only moves the head of the
- * log, which makes the slots that point below it dead. A lookup compares the whole id and the stored time, so a result
+ * <p>A lookup compares the whole id and the stored time, so a result
  * never depends on when memory was freed. If an id returns after the retention, the value of its new entry is the
  * position of the previous one, which lets an undo restore the slot.
  *
  * <p>Ids from the changelog are only appended to the log. They are indexed on request, or when a lookup needs them.
- *
- * <p>A truncated position is unambiguous while it is less than 2^35 below the tail. The log spans at most 5/8 of that,
- * and a sweep removes the dead slots of the whole index each time the tail advances by 1/8.
  */
-final class IdSet extends SegmentedHashTable {
-    private static final int POSITION_BITS = PAYLOAD_BITS;
-    private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
-    private static final long MAX_LOG_SPAN = 1L << (POSITION_BITS - 1);
+final class IdSet extends LogIndex {
     private static final long ALL_INDEXED = Long.MAX_VALUE;
     private static final int PREFETCH_ID_COUNT = 256;
 
@@ -34,16 +27,19 @@ final class IdSet extends SegmentedHashTable {
     private UpdatedDuration retention;
     private final IdLog log;
     private final IdLog.Cursor candidate;
-    private long nextSweepPosition = 1L << Integer.SIZE;
     /** The entries from this position on are not in the index. */
     private long unindexedPosition = ALL_INDEXED;
     /** The time of the last entry from the changelog. An undo that reaches it cannot restore the slots. */
     private long lastRestoredTime = Long.MIN_VALUE;
 
     IdSet(long retentionMs, MemoryAccount memory) {
-        super(memory);
+        this(retentionMs, new IdLog(memory), memory);
+    }
+
+    private IdSet(long retentionMs, IdLog log, MemoryAccount memory) {
+        super(log, memory);
         retention = UpdatedDuration.createConstant(retentionMs);
-        log = new IdLog(memory);
+        this.log = log;
         candidate = log.createCursor();
     }
 
@@ -73,9 +69,8 @@ final class IdSet extends SegmentedHashTable {
         if (unindexedPosition == ALL_INDEXED) {
             unindexedPosition = log.getTailPosition();
         }
-        if (log.appendEntry(time, 0, array, offset, length) >= nextSweepPosition) {
-            sweepAheadOfTail();
-        }
+        log.appendEntry(time, 0, array, offset, length);
+        sweepDeadSlots();
         lastRestoredTime = time;
     }
 
@@ -147,7 +142,7 @@ final class IdSet extends SegmentedHashTable {
         completeIndex();
         for (int start = 0; start < batch.idCount; start += PREFETCH_ID_COUNT) {
             int end = Math.min(start + PREFETCH_ID_COUNT, batch.idCount);
-            sweepAheadOfTail();
+            sweepDeadSlots();
             prefetchSlots(batch.hashes, start, end, PROBE_LENGTH);
             for (int index = start; index < end; index++) {
                 batch.results[index] =
@@ -225,8 +220,7 @@ final class IdSet extends SegmentedHashTable {
     }
 
     private boolean refersToId(long slot, byte[] array, int offset, int length) {
-        long head = log.getHeadPosition();
-        long position = head + ((slot - head) & POSITION_MASK);
+        long position = decodePosition(slot);
         if (position >= log.getTailPosition()) {
             return false;
         }
@@ -236,28 +230,10 @@ final class IdSet extends SegmentedHashTable {
                 candidate.getArray(), keyOffset, keyOffset + candidate.getKeyLength(), array, offset, offset + length);
     }
 
-    /** Hash values and positions are swept at the same rate, so one round takes 2^32 positions. */
-    private void sweepAheadOfTail() {
-        while (nextSweepPosition <= log.getTailPosition()) {
-            if (log.getTailPosition() - log.getHeadPosition() > MAX_LOG_SPAN) {
-                throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
-                        + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
-            }
-            nextSweepPosition += sweepNextSegment();
+    private void sweepDeadSlots() {
+        if (!sweepAheadOfTail()) {
+            throw new StateLimitException("one key group retains idCount=" + getIdCount() + " in more than "
+                    + MAX_LOG_SPAN + " bytes; shorten deduplicate.retention or raise max_parallelism");
         }
-    }
-
-    @Override
-    protected int collectLiveSlots(long[] segment, long[] liveSlots) {
-        long head = log.getHeadPosition();
-        long span = log.getTailPosition() - head;
-        int liveCount = 0;
-        for (int index = FIRST_SLOT_INDEX; index < segment.length; index++) {
-            long slot = segment[index];
-            liveSlots[liveCount] = slot;
-            // The sign bits stand for slot != 0 and position < tail. A branch on them would be unpredictable.
-            liveCount += (int) (((slot | -slot) & (((slot - head) & POSITION_MASK) - span)) >>> 63);
-        }
-        return liveCount;
     }
 }

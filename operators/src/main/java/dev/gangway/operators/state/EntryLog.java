@@ -151,7 +151,12 @@ public abstract class EntryLog {
         lastPage.length = getPageOffset(cursor.getPosition());
     }
 
-    static int getPageOffset(long position) {
+    /** The array in which a retained entry starts at {@link #getPageOffset}. */
+    protected final byte[] getPageArray(long position) {
+        return getPage(position >>> PAGE_BITS).array;
+    }
+
+    protected static int getPageOffset(long position) {
         return (int) position & (MAX_PAGE_BYTES - 1);
     }
 

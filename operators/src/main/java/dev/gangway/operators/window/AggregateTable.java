@@ -1,7 +1,6 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.Bytes;
-import dev.gangway.operators.format.Key;
 import dev.gangway.operators.format.RowResults;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
@@ -15,10 +14,8 @@ import java.util.stream.IntStream;
  * each of them, its values. {@link SlidingWindow} adds and removes those wherever it adds and removes a count.
  */
 final class AggregateTable {
-    /** Most pairs are inserted and removed once, and both take a probe to the end of the cluster. Half the load keeps that short. */
-    private static final int PAIR_SLOT_WEIGHT = 2;
 
-    private final EntryBatch pairBatch = WindowScratch.getCurrent().pairBatch;
+    private final long[] prefetchPositions = WindowScratch.getCurrent().batch.prefetchPositions;
     private final long[] sizesMs;
     private final Slide slide;
     private final Accumulator[] accumulators;
@@ -35,11 +32,6 @@ final class AggregateTable {
 
     private final CountRecords records;
 
-    /** The key of a pair is the value's words, and then a word with the accumulator's index and the key's address. */
-    private final CountRecords pairs;
-
-    private final KeyIndex pairIndex;
-    private int releasedPairCount;
     /** Stored only so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSum;
@@ -49,8 +41,6 @@ final class AggregateTable {
     AggregateTable(JobSpec.Window window, long[] sizesMs, MemoryAccount memory) {
         this.sizesMs = sizesMs;
         slide = new Slide(window.slideMs());
-        pairs = new CountRecords(sizesMs.length, memory);
-        pairIndex = new KeyIndex(pairs, memory, PAIR_SLOT_WEIGHT);
         List<WindowRules.Aggregate> aggregates = window.rules().aggregates();
         accumulators = new Accumulator[aggregates.size()];
         wordIndexes = new int[aggregates.size()];
@@ -60,7 +50,7 @@ final class AggregateTable {
                 case COUNT, SUM -> new SumAccumulator(sizesMs.length);
                 case MIN -> new MaximumAccumulator(-1, sizesMs, memory);
                 case MAX -> new MaximumAccumulator(1, sizesMs, memory);
-                case COUNT_DISTINCT -> new DistinctAccumulator(sizesMs.length, pairs);
+                case COUNT_DISTINCT -> new DistinctAccumulator(sizesMs.length, memory);
             };
             wordIndexes[index] = CountRecords.getCountField(sizesMs.length) + wordCount;
             wordCount += accumulators[index].getWordCount();
@@ -89,8 +79,8 @@ final class AggregateTable {
     }
 
     /**
-     * Reads the values of {@code entries}, which have their addresses, from their tuples in {@code array}. It adds a
-     * reference to each pair, and leaves only the included fields between an entry's payload offsets.
+     * Reads the values of {@code entries}, which have their addresses, from their tuples in {@code array}. It appends
+     * the occurrences of distinct values, and leaves only the included fields between an entry's payload offsets.
      */
     void acquireValues(EntryBatch entries, byte[] array) {
         long[] values = entries.reserveValues(accumulators.length);
@@ -102,7 +92,7 @@ final class AggregateTable {
             }
         }
         for (int index : distinctIndexes) {
-            acquirePairs(entries, array, index, values);
+            getDistinct(index).index.appendOccurrences(entries, array, values, index, accumulators.length);
         }
     }
 
@@ -118,13 +108,12 @@ final class AggregateTable {
             }
         }
         prefetchSum = sum;
-        for (int index : distinctIndexes) {
-            pairs.prefetchRecords(addresses, cursor.peekPairs(index, addressCount, addresses));
-        }
+        prefetchOccurrences(cursor, addressCount, true);
     }
 
-    /** Loads what the expiry of the next {@code entryCount} entries of {@code cursor} updates, and overwrites their {@code addresses}. */
+    /** Loads what the expiry of the next {@code entryCount} entries of {@code cursor} updates besides their counts. */
     void prefetchExpiry(WindowLog.Cursor cursor, int[] addresses, int entryCount, int sizeIndex) {
+        prefetchOccurrences(cursor, entryCount, false);
         if (addsValues()) {
             int last = invertibleIndexes[invertibleIndexes.length - 1];
             int lastField = wordIndexes[last] + accumulators[last].getWordCount() - 1;
@@ -134,9 +123,12 @@ final class AggregateTable {
                 records.prefetchField(addresses, entryCount, field);
             }
         }
+    }
+
+    private void prefetchOccurrences(WindowLog.Cursor cursor, int entryCount, boolean includesPrevious) {
         for (int index : distinctIndexes) {
-            pairs.prefetchField(
-                    addresses, cursor.peekPairs(index, entryCount, addresses), CountRecords.getCountField(sizeIndex));
+            int count = cursor.peekOccurrences(index, entryCount, prefetchPositions);
+            getDistinct(index).prefetchOccurrences(prefetchPositions, count, includesPrevious);
         }
     }
 
@@ -145,55 +137,27 @@ final class AggregateTable {
         return invertibleIndexes.length > 0;
     }
 
-    private void acquirePairs(EntryBatch entries, byte[] array, int index, long[] values) {
-        pairBatch.entryCount = 0;
-        for (int entry = 0; entry < entries.entryCount; entry++) {
-            int offset = entries.payloadStarts[entry];
-            int length = Key.getEncodedLength(array, offset);
-            entries.payloadStarts[entry] += length;
-            values[entry * accumulators.length + index] = Key.isMissing(array, offset)
-                    ? DistinctAccumulator.NO_PAIR
-                    : pairBatch.addPair(array, offset, length, (long) index << Integer.SIZE | entries.addresses[entry]);
-        }
-        pairIndex.acquireRecords(pairBatch);
-        for (int offset = index; offset < entries.entryCount * accumulators.length; offset += accumulators.length) {
-            if (values[offset] != DistinctAccumulator.NO_PAIR) {
-                values[offset] = pairBatch.addresses[(int) values[offset]];
-            }
-        }
+    private DistinctAccumulator getDistinct(int index) {
+        return (DistinctAccumulator) accumulators[index];
     }
 
-    /** Adds a reference to the pairs of an entry's values, for a copy of them. */
-    void retainValues(long[] values, int offset) {
+    /** See {@link DistinctAccumulator#supersedePrevious}. */
+    void supersedeOccurrences(int address, long[] values, int sign) {
         for (int index : distinctIndexes) {
-            if (values[offset + index] != DistinctAccumulator.NO_PAIR) {
-                pairs.addReferences((int) values[offset + index], 1);
-            }
+            getDistinct(index)
+                    .supersedePrevious(
+                            records.getWords(address),
+                            RecordPages.getOffset(address) + wordIndexes[index],
+                            values[index],
+                            sign);
         }
     }
 
-    /** Removes a reference from the pairs of an entry's values. {@link #finishRelease} follows the last call. */
-    void releaseValues(long[] values, int offset) {
+    /** Call it when the entries from {@code time} on are removed. */
+    void truncateFrom(long time) {
         for (int index : distinctIndexes) {
-            if (values[offset + index] != DistinctAccumulator.NO_PAIR) {
-                pairBatch.addresses[releasedPairCount++] = (int) values[offset + index];
-                if (releasedPairCount == EntryBatch.CAPACITY) {
-                    finishRelease();
-                }
-            }
+            getDistinct(index).index.truncateFrom(time);
         }
-    }
-
-    /** Removes a reference from the pairs of the {@code entryCount} entries that {@code cursor} has peeked. */
-    void releaseValues(WindowLog.Cursor cursor, int entryCount) {
-        for (int index : distinctIndexes) {
-            pairIndex.releaseRecords(pairBatch, cursor.peekPairs(index, entryCount, pairBatch.addresses));
-        }
-    }
-
-    void finishRelease() {
-        pairIndex.releaseRecords(pairBatch, releasedPairCount);
-        releasedPairCount = 0;
     }
 
     /** See {@link Accumulator#addValue}. */
@@ -212,6 +176,7 @@ final class AggregateTable {
             accumulators[index].addToAllSizes(
                     words, RecordPages.getOffset(address) + wordIndexes[index], values[index]);
         }
+        supersedeOccurrences(address, values, 1);
         if (observesValues()) {
             observeValues(address, time, values, 0);
         }
@@ -246,7 +211,9 @@ final class AggregateTable {
     /** Declares that no window will start before {@code eventTime}. */
     void releaseBefore(long eventTime) {
         minEventTime = eventTime;
-        pairIndex.shrinkIncrementally();
+        for (int index : distinctIndexes) {
+            getDistinct(index).index.releaseBefore(eventTime);
+        }
     }
 
     /** Reads a record in the order of {@link RowLayout#results}. */

@@ -123,9 +123,8 @@ final class CountRecords {
         pages.freeRecord(address);
     }
 
-    /** Returns the new count. */
-    long addCount(int address, int sizeIndex, long delta) {
-        return pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] += delta;
+    void addCount(int address, int sizeIndex, long delta) {
+        pages.getWords(address)[RecordPages.getOffset(address) + getCountField(sizeIndex)] += delta;
     }
 
     void addToAllCounts(int address, long delta) {

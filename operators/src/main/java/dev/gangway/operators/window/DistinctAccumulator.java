@@ -1,26 +1,39 @@
 package dev.gangway.operators.window;
 
 import dev.gangway.operators.format.RowResults;
+import dev.gangway.operators.state.MemoryAccount;
 
 /**
- * An exact distinct count. Each pair of a key and a value has a record in {@code pairs} with its count for each size. An
- * entry's value is the address of that record, or {@link #NO_PAIR}.
+ * An exact distinct count. An entry's value is a position in the {@link OccurrenceLog}. Adding an occurrence supersedes
+ * the previous one of its pair.
+ *
+ * <p>Invariant: a key's count for a size is the number of its occurrences in that window that are not superseded. So an
+ * expiry reads only its own occurrence, and the log is read sequentially.
+ *
+ * <p>An expired occurrence may outlive its key's record. It is in no window, so it changes no count of the key that
+ * takes the address.
  */
-record DistinctAccumulator(int sizeCount, CountRecords pairs) implements Accumulator {
-    static final int NO_PAIR = -1;
+final class DistinctAccumulator implements Accumulator {
+    final OccurrenceIndex index;
+    private final OccurrenceLog log;
+    private final int sizeCount;
+
+    DistinctAccumulator(int sizeCount, MemoryAccount memory) {
+        this.sizeCount = sizeCount;
+        log = new OccurrenceLog(memory);
+        index = new OccurrenceIndex(log, memory);
+    }
 
     @Override
     public int getWordCount() {
         return sizeCount;
     }
 
+    /** No two entries have the same occurrence, so {@code factor} is 1 or -1, or 0 for a late entry that was undone. */
     @Override
     public void addValue(long[] words, int offset, int sizeIndex, long value, long factor) {
-        if (value != NO_PAIR) {
-            // A count is negative for a moment if an entry expires in the same step that adds it.
-            // The sign bits stand for count > 0 after and before. A branch on them would be unpredictable.
-            long count = pairs.addCount((int) value, sizeIndex, factor);
-            words[offset + sizeIndex] += (-count >>> (Long.SIZE - 1)) - ((factor - count) >>> (Long.SIZE - 1));
+        if (value != OccurrenceIndex.NO_OCCURRENCE && factor != 0) {
+            words[offset + sizeIndex] += factor * log.addMembership(value, sizeIndex, (int) factor);
         }
     }
 
@@ -28,6 +41,28 @@ record DistinctAccumulator(int sizeCount, CountRecords pairs) implements Accumul
     public void addToAllSizes(long[] words, int offset, long value) {
         for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
             addValue(words, offset, sizeIndex, value, 1);
+        }
+    }
+
+    /** Loads the occurrences, and with {@code includesPrevious} those that they supersede. Overwrites {@code positions}. */
+    void prefetchOccurrences(long[] positions, int count, boolean includesPrevious) {
+        log.prefetchOccurrences(positions, count);
+        int previousCount = 0;
+        for (int index = 0; includesPrevious && index < count; index++) {
+            positions[previousCount] = log.getPreviousPosition(positions[index]);
+            previousCount += positions[previousCount] >= log.getHeadPosition() ? 1 : 0;
+        }
+        log.prefetchOccurrences(positions, previousCount);
+    }
+
+    /** Called once when the window end passes an entry: forwards if {@code sign} is 1, and backwards if it is -1. */
+    void supersedePrevious(long[] words, int offset, long value, int sign) {
+        long previous = value == OccurrenceIndex.NO_OCCURRENCE ? 0 : log.getPreviousPosition(value);
+        if (previous >= log.getHeadPosition()) {
+            int memberships = log.toggleSuperseded(previous);
+            for (int sizeIndex = 0; sizeIndex < sizeCount; sizeIndex++) {
+                words[offset + sizeIndex] -= (long) sign * OccurrenceLog.decodeMembership(memberships, sizeIndex);
+            }
         }
     }
 

@@ -13,11 +13,12 @@ final class EntryBatch {
     final int[] hashes = new int[CAPACITY];
     final int[] addresses = new int[CAPACITY];
     final int[] prefetchAddresses = new int[CAPACITY];
+    final long[] prefetchPositions = new long[CAPACITY];
 
     /** The key of entry i is {@code keyWords[keyStarts[i]]} up to {@code keyWords[keyStarts[i + 1]]}. */
     final int[] keyStarts = new int[CAPACITY + 1];
 
-    final long[] keyWords = new long[CAPACITY * (Key.MAX_WORDS + 1)];
+    final long[] keyWords = new long[CAPACITY * Key.MAX_WORDS];
 
     /** For tuples: the part of the changelog batch that follows the key. */
     final int[] payloadStarts = new int[CAPACITY];
@@ -33,16 +34,6 @@ final class EntryBatch {
             values = new long[CAPACITY * valueCount];
         }
         return values;
-    }
-
-    /** Adds an entry whose key is an encoded key and then {@code lastWord}, and returns its index. */
-    int addPair(byte[] key, int keyOffset, int keyLength, long lastWord) {
-        int keyStart = keyStarts[entryCount];
-        int keyEnd = Key.copyToWords(key, keyOffset, keyLength, keyWords, keyStart);
-        keyWords[keyEnd++] = lastWord;
-        hashes[entryCount] = KeyIndex.computeHash(keyWords, keyStart, keyEnd);
-        keyStarts[entryCount + 1] = keyEnd;
-        return entryCount++;
     }
 
     /** Replaces the content with the next entries of {@code changelogBatch}. Returns false if there are none. */

@@ -16,11 +16,7 @@ final class KeyIndex extends SegmentedHashTable {
     private long keyCount;
 
     KeyIndex(CountRecords records, MemoryAccount memory) {
-        this(records, memory, 1);
-    }
-
-    KeyIndex(CountRecords records, MemoryAccount memory, int slotWeight) {
-        super(memory, slotWeight);
+        super(memory);
         this.records = records;
     }
 

@@ -81,7 +81,6 @@ final class LateEntryIndex {
         records.addReferences(address, 1);
         if (aggregates != null) {
             System.arraycopy(values, 0, list.sums, list.length + 1, stride - 1);
-            aggregates.retainValues(values, 0);
         }
         list.length += stride;
     }
@@ -104,12 +103,6 @@ final class LateEntryIndex {
                 int addressCount = 0;
                 for (; index < list.length && addressCount < EntryBatch.CAPACITY; index += stride) {
                     batch.addresses[addressCount++] = (int) list.sums[index];
-                    if (aggregates != null) {
-                        aggregates.releaseValues(list.sums, index + 1);
-                    }
-                }
-                if (aggregates != null) {
-                    aggregates.finishRelease();
                 }
                 keys.releaseRecords(batch, addressCount);
             }

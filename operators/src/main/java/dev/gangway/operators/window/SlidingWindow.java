@@ -164,6 +164,9 @@ final class SlidingWindow {
         BitSet changedAddresses = aggregates != null && aggregates.observesValues() ? new BitSet() : null;
         for (onTimeCursor.seekTime(newWindowEnd); onTimeCursor.getTime() < windowEnd; onTimeCursor.moveToNext()) {
             addToWindows(onTimeCursor.getTime(), onTimeCursor, -1);
+            if (aggregates != null) {
+                aggregates.supersedeOccurrences(onTimeCursor.getAddress(), onTimeCursor.readValues(), -1);
+            }
             if (changedAddresses != null) {
                 changedAddresses.set(onTimeCursor.getAddress());
             }
@@ -256,8 +259,11 @@ final class SlidingWindow {
         long eventTime = lateCursor.getTime() - Increments.getLatenessMs(lateCursor.getIncrement());
         long[] values = lateCursor.readValues();
         lateEntries.addEvent(eventTime, lateCursor.getAddress(), values, delta);
-        if (aggregates != null && delta > 0) {
-            aggregates.observeValues(lateCursor.getAddress(), eventTime, values, 0);
+        if (aggregates != null) {
+            aggregates.supersedeOccurrences(lateCursor.getAddress(), values, delta);
+            if (delta > 0) {
+                aggregates.observeValues(lateCursor.getAddress(), eventTime, values, 0);
+            }
         }
         addToWindows(eventTime, lateCursor, delta);
         for (int sizeIndex = 0; sizeIndex < sizesMs.length; sizeIndex++) {

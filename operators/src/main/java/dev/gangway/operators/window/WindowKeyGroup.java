@@ -205,6 +205,9 @@ public final class WindowKeyGroup implements DeferredState {
         pendingBatches.truncateFrom(watermark, scratch.entry);
         onTimeLog.truncateFrom(watermark);
         lateLog.truncateFrom(watermark);
+        if (aggregates != null) {
+            aggregates.truncateFrom(watermark);
+        }
         if (includedFields != null) {
             includedFields.truncateFrom(watermark);
         }

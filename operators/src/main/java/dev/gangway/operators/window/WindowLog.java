@@ -87,18 +87,18 @@ final class WindowLog extends EntryLog {
 
         /**
          * Copies the value {@code valueIndex} of the {@code count} entries that {@link #peekAddresses} returned, where it is
-         * the address of a pair. Returns the number of addresses.
+         * the position of an occurrence. Returns the number of positions.
          */
-        int peekPairs(int valueIndex, int count, int[] addresses) {
-            int pairCount = 0;
+        int peekOccurrences(int valueIndex, int count, long[] positions) {
+            int positionCount = 0;
             for (int index = 0, end = endOffset; index < count; index++) {
                 if (index > 0) {
                     end += (isWide(Bytes.getLong(array, end)) ? WIDE_ENTRY_BYTES : Long.BYTES) + valueBytes;
                 }
-                addresses[pairCount] = (int) Bytes.getLong(array, end - valueBytes + valueIndex * Long.BYTES);
-                pairCount += addresses[pairCount] == DistinctAccumulator.NO_PAIR ? 0 : 1;
+                positions[positionCount] = Bytes.getLong(array, end - valueBytes + valueIndex * Long.BYTES);
+                positionCount += positions[positionCount] == OccurrenceIndex.NO_OCCURRENCE ? 0 : 1;
             }
-            return pairCount;
+            return positionCount;
         }
 
         /** Moves past the entries that {@link #peekAddresses} has just returned. */
@@ -110,7 +110,6 @@ final class WindowLog extends EntryLog {
 
     private final EntryBatch batch = WindowScratch.getCurrent().batch;
     private final KeyIndex keys;
-    private final @Nullable AggregateTable aggregates;
     private final int valueBytes;
     private final Cursor addCursor;
     private final Cursor releaseCursor;
@@ -121,7 +120,6 @@ final class WindowLog extends EntryLog {
     WindowLog(KeyIndex keys, @Nullable AggregateTable aggregates, MemoryAccount memory) {
         super(memory);
         this.keys = keys;
-        this.aggregates = aggregates;
         valueBytes = aggregates == null ? 0 : aggregates.getValueCount() * Long.BYTES;
         addCursor = new Cursor(this);
         releaseCursor = new Cursor(this);
@@ -199,9 +197,6 @@ final class WindowLog extends EntryLog {
     private void releaseRecords(long endPosition) {
         while (releaseCursor.getPosition() < endPosition) {
             int addressCount = releaseCursor.peekAddresses(EntryCursor.END_TIME, batch.addresses);
-            if (aggregates != null) {
-                aggregates.releaseValues(releaseCursor, addressCount);
-            }
             releaseCursor.skipPeekedEntries();
             keys.releaseRecords(batch, addressCount);
         }

@@ -9,7 +9,6 @@ final class WindowScratch {
 
     final ChangelogReader entry = new ChangelogReader();
     final EntryBatch batch = new EntryBatch();
-    final EntryBatch pairBatch = new EntryBatch();
     final CountRowWriter rowWriter = new CountRowWriter();
 
     /** The records that are due for a row at the current window end. */
