@@ -162,6 +162,9 @@ final class NettyNetwork implements Network {
         channel.config()
                 .setRecvByteBufAllocator(new ReceiveBufferAllocator(
                         sslHandler == null ? decoder : null, sharesBuffer ? receiveBuffer.createReader() : null));
+        if (!limits.equals(FrameLimits.FOR_NODES)) {
+            channel.pipeline().addLast(new AcknowledgementHandler());
+        }
         if (sslHandler != null) {
             channel.pipeline().addLast(sslHandler);
         }
@@ -171,6 +174,18 @@ final class NettyNetwork implements Network {
     private IoEventLoop selectIoThread() {
         nextThreadIndex = (nextThreadIndex + 1) % ioThreads.size();
         return ioThreads.get(nextThreadIndex);
+    }
+
+    /**
+     * With Nagle's algorithm, the default of librdkafka, a client sends no request until TCP has acknowledged the previous
+     * one. A delayed acknowledgement would make it wait for that request's commit.
+     */
+    private final class AcknowledgementHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            context.fireChannelReadComplete();
+            transport.acknowledgeReads(context.channel());
+        }
     }
 
     private final class AcceptHandler extends ChannelInboundHandlerAdapter {

@@ -38,6 +38,13 @@ enum Transport {
         return this == EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
+    /** Sends the TCP acknowledgement of what has been read now, instead of with the response. Linux resets the option. */
+    void acknowledgeReads(Channel channel) {
+        if (this == EPOLL && channel.isActive()) {
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+        }
+    }
+
     /** Keepalive probes free the connections of a host that disappeared. */
     void configureSocket(ChannelConfig config) {
         config.setOption(ChannelOption.TCP_NODELAY, true);
