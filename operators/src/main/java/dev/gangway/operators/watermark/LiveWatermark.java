@@ -199,7 +199,7 @@ public final class LiveWatermark implements PartitionWatermark {
         faults.observeReport(report, startMs, sinceMs, timeMs);
         long faultStartMs = faults.getEarliestStartMs();
         producers.removeIf(producer -> producer.isObsolete(clockMs, faultStartMs));
-        producers.forEach(ProducerHold::observeFault);
+        producers.forEach(producer -> producer.observeFaults(report, timeMs));
         updateAllSteady();
         applyClock(timeMs);
     }

@@ -8,6 +8,8 @@ import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
 
@@ -49,6 +51,12 @@ final class ProducerHold {
     private long pauseStartMs = NONE;
 
     private long closeTimeMs = NONE;
+
+    /** Whether the producer is not idempotent, so that it returns to a new leader under another id. */
+    private boolean knownByConnection;
+
+    /** For such a producer, the first change of a leader since its last batch, or {@link #NONE}. */
+    private long leaderChangeMs = NONE;
     /** When the backlog began or last shrank, or {@link #NONE} without a backlog. */
     private long catchUpTimeMs = NONE;
     /** The age of the backlog at {@code catchUpTimeMs}. */
@@ -79,6 +87,8 @@ final class ProducerHold {
             position.acceptTime(lastBatchTimeMs, lastAppendMs);
         } else {
             deferredBatchCount = input.readByte();
+            knownByConnection = input.readByte() != 0;
+            leaderChangeMs = readTime(input, clockMs);
             position.readState(input, clockMs);
         }
     }
@@ -93,6 +103,8 @@ final class ProducerHold {
         output.writeZigzag(catchUpLagMs);
         output.writeZigzag(estimatedLagMs);
         output.writeByte(deferredBatchCount);
+        output.writeByte(knownByConnection ? 1 : 0);
+        writeTime(output, leaderChangeMs, clockMs);
         position.writeState(output, clockMs);
     }
 
@@ -149,11 +161,16 @@ final class ProducerHold {
                 && (faultStartMs == FaultHolds.NO_HOLD || clockMs - closeTimeMs > source.producerTimeoutMs())) {
             return false;
         }
-        long availableUntilMs = Math.min(clockMs, faultStartMs);
+        long availableUntilMs = findAvailableUntilMs(clockMs, faultStartMs);
         long timeMs = position.getTimeMs();
         return timeMs != NONE
                 && ((isSteady() && availableUntilMs - Math.max(timeMs, lastBatchTimeMs) <= source.producerTimeoutMs())
                         || hasBacklog(availableUntilMs));
+    }
+
+    /** The clock at which timeouts stand still. A connection to a former leader never returns, so later faults add no wait. */
+    private long findAvailableUntilMs(long clockMs, long faultStartMs) {
+        return leaderChangeMs != NONE && faultStartMs > leaderChangeMs ? clockMs : Math.min(clockMs, faultStartMs);
     }
 
     /** The batches of a short backlog follow each other quickly, so a short fault causes only a short wait. */
@@ -167,7 +184,7 @@ final class ProducerHold {
 
     /** Whether the producer holds nothing, and has closed or been silent for so long that it starts anew. */
     boolean isObsolete(long clockMs, long faultStartMs) {
-        long silenceMs = Math.min(clockMs, faultStartMs) - lastAppendMs;
+        long silenceMs = findAvailableUntilMs(clockMs, faultStartMs) - lastAppendMs;
         return (closeTimeMs != NONE || silenceMs > Math.max(LONG_GAP_MS, source.producerTimeoutMs()))
                 && !holdsWatermark(clockMs, faultStartMs);
     }
@@ -177,8 +194,11 @@ final class ProducerHold {
         closeTimeMs = clockMs;
     }
 
-    void observeFault() {
+    void observeFaults(FaultReport report, long timeMs) {
         estimatedLagMs = -1;
+        if (knownByConnection && leaderChangeMs == NONE && report.containsFault(Fault.LEADER_CHANGE) && !report.legacy()) {
+            leaderChangeMs = timeMs;
+        }
     }
 
     /** The estimate continues after a pause where it stood, until a batch shows the producer's delay. */
@@ -207,6 +227,8 @@ final class ProducerHold {
         boolean isIdleGap = estimatedLagMs >= 0 && appendTimeMs - getEstimateMs(appendTimeMs) <= LONG_GAP_MS;
         position.observeBatch(batch, maxPromptAgeMs, isIdleGap);
         closeTimeMs = NONE;
+        leaderChangeMs = NONE;
+        knownByConnection = batch.getBaseSequence() < 0;
         if (!duringFault && mayExplainGap(batch)) {
             deferredBatchCount++;
             estimatedLagMs = -1;

@@ -341,6 +341,20 @@ class FaultHoldTest extends PartitionDriver {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterFaultsProlongTheWaitOnlyForAnIdempotentSteadyProducer(boolean idempotent) {
+        irregularProducers = true;
+        baseSequence = idempotent ? 1 : -1;
+        produceFreshEvents(1000, 10);
+        reportPastFaults(10, LEADER_CHANGE);
+        advanceTime(1500);
+        long secondFaultMs = nowMs;
+        reportPastFaults(1, REFUSAL);
+        assertHeldFor(newestMs, 999);
+        assertHeldAt(idempotent ? newestMs : secondFaultMs);
+    }
+
     @Test
     void faultOfAnotherTopicOnlySuspendsTheTimeoutOfSteadyProducers() {
         irregularProducers = true;
