@@ -17,6 +17,7 @@ import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.simulatedruntime.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -301,6 +302,39 @@ class FaultEventsTest {
         cluster.runForMs(100);
 
         assertThat(pollReports(200)).isNotEmpty().noneMatch(FaultReport::irregularProducers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endedLeaderRefusesIrregularProducersUnseenForTenSeconds(boolean irregular) {
+        pollReports(1_000);
+        if (irregular) {
+            produceRecord(1, 3);
+        }
+        cluster.getHost("log1").killProcess();
+        pollReports(8_000);
+        assertThat(collectFaults(pollReports(1_000)).contains(REFUSAL)).isEqualTo(irregular);
+        pollReports(1_500);
+        assertThat(pollReports(2_000)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartOfAllNodesIsASilenceOnlyAfterTheirHostsRebooted(boolean powerLoss) {
+        long failureMs = getTimeMs();
+        cluster.getNodeIds().stream()
+                .map(cluster::getHost)
+                .forEach(powerLoss ? SimulatedHost::cutPower : SimulatedHost::killProcess);
+        cluster.runForMs(4_000);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        List<LogEvent> events = poller.pollEvents(3_000);
+        FaultReport report = getLast(decodeReports(events));
+        assertThat(report.ongoing().contains(SILENT_NODE)).isEqualTo(powerLoss);
+        if (powerLoss) {
+            assertThat(events.get(events.size() - 1).timeMs() - report.silenceMs())
+                    .isBetween(failureMs - 100, failureMs + 10);
+        }
     }
 
     @Test

@@ -13,6 +13,11 @@ public interface EventLoop {
     /** Wall-clock time in epoch milliseconds. It may jump in either direction. */
     long getCurrentTimeMs();
 
+    /** The time since the host last booted, or {@link Long#MAX_VALUE} if that is unknown. */
+    default long getHostUptimeMs() {
+        return Long.MAX_VALUE;
+    }
+
     /** Enqueues {@code task}. Tasks run in submission order. This is the only method that other threads may call. */
     void executeTask(Runnable task);
 

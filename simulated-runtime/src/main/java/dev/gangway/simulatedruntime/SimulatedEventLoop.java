@@ -28,6 +28,11 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public long getHostUptimeMs() {
+        return process.getHost().getUptimeMs();
+    }
+
+    @Override
     public void executeTask(Runnable task) {
         process.scheduleTask(0, task);
     }

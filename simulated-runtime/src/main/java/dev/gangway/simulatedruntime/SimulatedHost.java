@@ -2,6 +2,7 @@ package dev.gangway.simulatedruntime;
 
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class SimulatedHost {
     private @Nullable SimulatedProcess process;
     private @Nullable Consumer<Throwable> crashListener;
     private boolean poweredOn = true;
+    private long bootTimeNs;
     private long clockOffsetMs;
 
     /** The main method of a process. It runs again on every restart, and must keep no state between runs. */
@@ -35,6 +37,10 @@ public final class SimulatedHost {
         disk = new SimulatedDisk(random.split());
     }
 
+    long getUptimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - bootTimeNs);
+    }
+
     public String getName() {
         return name;
     }
@@ -48,6 +54,7 @@ public final class SimulatedHost {
     public SimulatedProcess start(Program program) {
         killProcess();
         this.program = program;
+        bootTimeNs = poweredOn ? bootTimeNs : events.getTimeNs();
         poweredOn = true;
         network.retransmitBlockedFrames();
         SimulatedProcess startedProcess = new SimulatedProcess(this, events, network, random.split());

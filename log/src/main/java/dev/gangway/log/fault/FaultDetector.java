@@ -32,6 +32,10 @@ public final class FaultDetector {
     /** A stock producer's longest delivery timeout. */
     private static final long VANISHED_MEMORY_MS = 300_000;
 
+    /** For how long slow producers are expected to find out, one by one, that a former leader has ended. */
+    private static final long UNSEEN_REFUSAL_PERIOD_MS = 10_000;
+
+    private static final long UNSEEN_REFUSAL_INTERVAL_MS = 500;
     private static final long RELAY_PERIOD_MS = 150;
 
     /** A shard that is without a leader for longer is not about to get one. */
@@ -144,10 +148,33 @@ public final class FaultDetector {
                 .filter(topicId -> getUnavailableMs(topicId) > 0 || findSilenceMs(getTopic(topicId)) != NO_SILENCE)
                 .toList();
         long runningMs = pauses.getRunningTimeMs();
+        recordUnseenRefusals(runningMs);
         // A Java client whose connections close while a node is silent may then retry only that node.
         if (runningMs <= rejoinDeadlineMs && peersById.values().stream().noneMatch(peer -> peer.isSilent(runningMs))) {
             rejoinDeadlineMs = Long.MIN_VALUE;
             rejoinListener.run();
+        }
+    }
+
+    /**
+     * The host of a former leader that has ended refuses the clients whose metadata still names it, and no node sees that.
+     * Only an irregular producer can go for long without a request to that host.
+     */
+    private void recordUnseenRefusals(long runningMs) {
+        long nowMs = getTimeMs();
+        for (InputShard shard : shardsById.values()) {
+            getTopic(shard.topicId).leadingTimesMs.put(shard.leader, runningMs);
+        }
+        for (TopicFaults topic : topicsById.values()) {
+            topic.leadingTimesMs.values().removeIf(timeMs -> runningMs - timeMs > VANISHED_MEMORY_MS);
+            boolean refuses = topic.leadingTimesMs.keySet().stream()
+                    .map(peersById::get)
+                    .anyMatch(peer -> peer != null && peer.hasEndedWithin(UNSEEN_REFUSAL_PERIOD_MS, runningMs));
+            if (refuses
+                    && topic.getIrregularForMs(nowMs) > 0
+                    && !topic.hasOccurredSince(Fault.REFUSAL, nowMs - UNSEEN_REFUSAL_INTERVAL_MS)) {
+                topic.recordRefusal(false, 0, nowMs);
+            }
         }
     }
 
@@ -243,6 +270,16 @@ public final class FaultDetector {
                     .values()
                     .forEach(topic ->
                             topic.vanishedMs = Math.max(topic.vanishedMs, runningMs - peer.getSilenceMs(runningMs)));
+        }
+    }
+
+    /**
+     * If this host has booted since a shard's last entry, it may have lost power, with no peer left to observe that. A client
+     * that has reached its limit of unanswered requests sends nothing, so it gets no reset and waits for its timeout.
+     */
+    void checkForReboot(TopicFaults topic, long clockAgeMs) {
+        if (clockAgeMs > node.getLoop().getHostUptimeMs()) {
+            topic.vanishedMs = Math.max(topic.vanishedMs, pauses.getRunningTimeMs() - clockAgeMs);
         }
     }
 

@@ -49,6 +49,7 @@ public final class FaultReporter {
             pendingFaults.add(Fault.LEADER_CHANGE);
             boolean restarted = detector.getStartTimeMs() > lastEntryMs;
             addIf(pendingFaults, Fault.RECONNECT, restarted);
+            detector.checkForReboot(topic, clockAgeMs);
             // A restarted node does not know which producers the topic had.
             wasIrregular = restarted || topic.getIrregularForMs(lastEntryMs) > 0;
         }

@@ -56,7 +56,11 @@ final class PeerPresence {
 
     /** Only recently, since a firewall may refuse connections to a node that others report as available. */
     boolean hasJustEnded(long nowMs) {
-        return ended && nowMs - endTimeMs <= 2 * SILENCE_THRESHOLD_MS;
+        return hasEndedWithin(2 * SILENCE_THRESHOLD_MS, nowMs);
+    }
+
+    boolean hasEndedWithin(long durationMs, long nowMs) {
+        return ended && nowMs - endTimeMs <= durationMs;
     }
 
     boolean hasEnded() {

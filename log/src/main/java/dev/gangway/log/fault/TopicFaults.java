@@ -16,6 +16,9 @@ final class TopicFaults {
     /** The running time at which a node fell silent, by the peer that reports it. A restarted node has only these. */
     final Map<String, Long> silenceStartsByReporterMs = new HashMap<>();
 
+    /** The running time at which a node last led a shard of the topic, by its id. */
+    final Map<String, Long> leadingTimesMs = new HashMap<>();
+
     /** The running time of the last answer of a node that vanished. Clients may still wait on its connections. */
     long vanishedMs = Long.MIN_VALUE;
 
@@ -55,7 +58,7 @@ final class TopicFaults {
         return hasOccurredSince(Fault.NO_SPACE, nowMs - NO_SPACE_MEMORY_MS);
     }
 
-    private boolean hasOccurredSince(Fault fault, long sinceMs) {
+    boolean hasOccurredSince(Fault fault, long sinceMs) {
         return lastTimesMs.getOrDefault(fault, Long.MIN_VALUE) > sinceMs;
     }
 

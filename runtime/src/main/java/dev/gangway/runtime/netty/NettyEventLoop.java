@@ -14,6 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} on one Netty thread. */
 final class NettyEventLoop implements EventLoop {
+    private static final HostUptime HOST_UPTIME = new HostUptime();
+
     private final IoEventLoop thread;
     private final List<IoEventLoop> ioThreads;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -38,6 +40,11 @@ final class NettyEventLoop implements EventLoop {
     @Override
     public long getCurrentTimeMs() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long getHostUptimeMs() {
+        return HOST_UPTIME.getUptimeMs();
     }
 
     @Override

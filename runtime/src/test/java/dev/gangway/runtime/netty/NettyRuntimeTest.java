@@ -18,6 +18,7 @@ import io.netty.buffer.Unpooled;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,12 @@ class NettyRuntimeTest {
                 assertThat(frameCount.get()).isEqualTo(count);
             }
         }
+    }
+
+    @Test
+    void hostHasRunForLongerThanThisProcess() {
+        long processMs = ManagementFactory.getRuntimeMXBean().getUptime();
+        assertThat(runtime.createEnvironment("test", 0).loop().getHostUptimeMs()).isGreaterThan(processMs);
     }
 
     @Test
