@@ -310,6 +310,7 @@ class FaultEventsTest {
         pollReports(1_000);
         if (irregular) {
             produceRecord(1, 3);
+            pollReports(200);
         }
         cluster.getHost("log1").killProcess();
         pollReports(8_000);

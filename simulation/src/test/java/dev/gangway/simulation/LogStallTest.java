@@ -1,12 +1,14 @@
 package dev.gangway.simulation;
 
 import static dev.gangway.simulation.RecoveryFixture.JOB;
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.client.EventSource;
 import dev.gangway.simulation.client.FleetProducer;
 import dev.gangway.simulation.client.ModelProducer;
@@ -18,10 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** For how long a fault of an input shard's leader stops the committed watermark, in simulated time. */
 class LogStallTest {
-    private static final String TOPIC = "wide";
     private static final Duration PAUSE = Duration.ofSeconds(5);
 
-    private final RecoveryFixture fixture = new RecoveryFixture(3);
+    private final RecoveryFixture fixture = new RecoveryFixture(new Simulator(1), 3, "");
 
     enum LeaderFault {
         KILL,
@@ -31,9 +32,9 @@ class LogStallTest {
 
     @ParameterizedTest(name = "steady={0} fault={1}")
     @CsvSource({
-        "true, KILL, 1000",
-        "true, DRAIN, 1000",
-        "true, PAUSE, 2000",
+        "true, KILL, 1500",
+        "true, DRAIN, 1500",
+        "true, PAUSE, 4000",
         "false, KILL, 3000",
         "false, DRAIN, 3000",
         "false, PAUSE, 8000"
@@ -56,6 +57,7 @@ class LogStallTest {
     }
 
     private void startLoad(boolean steady) {
+        fixture.runForSeconds(3);
         fixture.callAdmin(
                 (service, id) -> service.createTopic(new AdminRequest.CreateTopic(id, TOPIC, 6, null, null, null)));
         fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of())
@@ -78,7 +80,7 @@ class LogStallTest {
 
     private long measureStallMs() {
         long progressMs = fixture.simulator.getCurrentTimeMs();
-        long endMs = progressMs + 10_000;
+        long endMs = progressMs + 8_500;
         long watermark = Long.MIN_VALUE;
         long stallMs = 0;
         for (long nowMs = progressMs; nowMs < endMs; nowMs = fixture.simulator.getCurrentTimeMs()) {

@@ -37,7 +37,7 @@ final class ProducerHold {
     /** The append time of the last batch that {@link #cadence} has observed. */
     private long lastAppendMs;
 
-    /** The number of later batches; see {@link #mayExplainGap}. */
+    /** The number of later batches; see {@link #seemsIdle}. */
     private int deferredBatchCount;
 
     /** The typical time of the last batch. It may be an outlier, so it only affects timeouts. */
@@ -196,7 +196,10 @@ final class ProducerHold {
 
     void observeFaults(FaultReport report, long timeMs) {
         estimatedLagMs = -1;
-        if (knownByConnection && leaderChangeMs == NONE && report.containsFault(Fault.LEADER_CHANGE) && !report.legacy()) {
+        if (knownByConnection
+                && leaderChangeMs == NONE
+                && report.containsFault(Fault.LEADER_CHANGE)
+                && !report.legacy()) {
             leaderChangeMs = timeMs;
         }
     }
@@ -229,12 +232,14 @@ final class ProducerHold {
         closeTimeMs = NONE;
         leaderChangeMs = NONE;
         knownByConnection = batch.getBaseSequence() < 0;
-        if (!duringFault && mayExplainGap(batch)) {
+        boolean seemsIdle = seemsIdle(batch);
+        if (seemsIdle && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT) {
             deferredBatchCount++;
             estimatedLagMs = -1;
             return;
         }
-        cadence.observeGap(batch, appendTimeMs - lastAppendMs, batch.getDelayMs() > maxPromptAgeMs, duringFault);
+        cadence.observeGap(
+                batch, appendTimeMs - lastAppendMs, batch.getDelayMs() > maxPromptAgeMs, duringFault && !seemsIdle);
         deferredBatchCount = 0;
         lastAppendMs = appendTimeMs;
         lastBatchTimeMs = batch.usesMedian() ? batch.getTypicalTimeMs() : position.getTimeMs();
@@ -245,14 +250,13 @@ final class ProducerHold {
     }
 
     /**
-     * Whether the batch suggests that a steady producer was idle, but may be an outlier at the start of a backlog. The
-     * next batches then decide.
+     * Whether the batch suggests that a steady producer was idle. It may be an outlier at the start of a backlog, so the
+     * next batches must agree. Then not even a fault explains the gap.
      */
-    private boolean mayExplainGap(BatchSummary batch) {
+    private boolean seemsIdle(BatchSummary batch) {
         return isSteady()
                 && !position.isCurrent()
-                && batch.getAppendTimeMs() - batch.getDelayMs() - lastAppendMs > LONG_GAP_MS
-                && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT;
+                && batch.getAppendTimeMs() - batch.getDelayMs() - lastAppendMs > LONG_GAP_MS;
     }
 
     /** A batch that is not behind may be an outlier, so it ends the backlog only once the producer is current. */

@@ -356,6 +356,15 @@ class FaultHoldTest extends PartitionDriver {
     }
 
     @Test
+    void steadyProducerThatBecomesSlowDuringAFaultStopsHolding() {
+        produceFreshEvents(1000, 10);
+        reportOngoingFaults(Fault.OTHER_TOPIC);
+        produceFreshEvents(4000, 1000);
+        advanceTime(500);
+        assertFollowsClock();
+    }
+
+    @Test
     void faultOfAnotherTopicOnlySuspendsTheTimeoutOfSteadyProducers() {
         irregularProducers = true;
         reportOngoingFaults(Fault.OTHER_TOPIC);

@@ -19,7 +19,8 @@ final class HostUptime {
 
     private static long readUptimeMs() {
         try {
-            return Math.round(1000 * Double.parseDouble(Files.readString(UPTIME_FILE).split(" ", 2)[0]));
+            return Math.round(
+                    1000 * Double.parseDouble(Files.readString(UPTIME_FILE).split(" ", 2)[0]));
         } catch (IOException | NumberFormatException e) {
             return -1;
         }

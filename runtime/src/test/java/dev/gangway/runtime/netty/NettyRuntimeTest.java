@@ -95,7 +95,8 @@ class NettyRuntimeTest {
     @Test
     void hostHasRunForLongerThanThisProcess() {
         long processMs = ManagementFactory.getRuntimeMXBean().getUptime();
-        assertThat(runtime.createEnvironment("test", 0).loop().getHostUptimeMs()).isGreaterThan(processMs);
+        assertThat(runtime.createEnvironment("test", 0).loop().getHostUptimeMs())
+                .isGreaterThan(processMs);
     }
 
     @Test
