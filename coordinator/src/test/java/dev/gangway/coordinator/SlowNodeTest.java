@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.cluster.TopicKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,21 @@ class SlowNodeTest {
 
         cluster.logNodes.get("log-1").stalledMs = delayMs;
         waitUntilLeadersLeave(cluster, "log-1", (2 * periodMs / 3 + 500) / 1000.0);
+    }
+
+    @Test
+    void oneOfThreeInputShardsReturnsSoonAlthoughTheOtherShardsAreMany() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+        cluster.runForMs(1_000);
+        cluster.changeNode("log-1", AdminService::drainNode);
+        waitUntilLeadersLeave(cluster, "log-1", 2);
+        cluster.changeNode("log-1", AdminService::undrainNode);
+        cluster.submitJob("job", 3);
+        cluster.waitUntil(
+                () -> cluster.getClusterStatus().shards().stream()
+                        .anyMatch(shard -> shard.kind() == TopicKind.INPUT
+                                && shard.leader().equals("log-1")),
+                30);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +46,7 @@ public final class ShardLeaderSupervisor {
     private static final long CATCH_UP_PERIOD_MS = 5_000;
     private static final long STABLE_PERIOD_MS = 15_000;
     private static final long BALANCED_STABLE_PERIOD_MS = 600_000;
-    /** The load is balanced enough while at most this share of the shards is not at its preferred leader. */
+    /** The load is balanced enough while at most this share of each kind of shard is not at its preferred leader. */
     private static final double MAX_DISPLACED_SHARE = 0.125;
     /** More than the heartbeats of replicas that are in sync differ by, and quick for a new leader to copy. */
     private static final long MAX_SUCCESSOR_LAG_BYTES = 32 << 20;
@@ -207,11 +208,14 @@ public final class ShardLeaderSupervisor {
         if (metadata.getJobs().stream().anyMatch(job -> job.state() == JobState.RECOVERING)) {
             return;
         }
-        long displacedCount = metadata.getShards().stream()
-                .filter(shard -> !shard.leader().equals(shard.targetReplicas().get(0)))
-                .count();
-        boolean balanced =
-                displacedCount <= MAX_DISPLACED_SHARE * metadata.getShards().size();
+        boolean balanced = metadata.getShards().stream()
+                .collect(Collectors.groupingBy(
+                        ShardInfo::kind,
+                        Collectors.averagingInt(shard ->
+                                shard.leader().equals(shard.targetReplicas().get(0)) ? 0 : 1)))
+                .values()
+                .stream()
+                .allMatch(share -> share <= MAX_DISPLACED_SHARE);
         List<Change> changes = new ArrayList<>();
         for (ShardInfo shard : metadata.getShards()) {
             LogSession preferred =
