@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyGroupRun implements BatchSink {
     private static final int BARRIER_BYTES = 64 << 10;
     private static final int ROUTED_BYTES = 384 << 10;
+    private static final int MAX_RECORD_BYTES = 2 << 10;
     private static final int MAX_EMIT_WORK = 1 << 16;
 
     /** The buffers of a run whose stage sends records. Each routed record is buffered twice, and has two sort entries. */
@@ -63,7 +64,7 @@ final class KeyGroupRun implements BatchSink {
             advanceWatermark(records, watermark);
             // The operator copies its input to a changelog batch.
             peakBytes = Math.max(peakBytes, memory.getUsedBytes() + 2L * inputBytes);
-            if (state != null) {
+            if (state != null && input.hasRecord()) {
                 state.releaseUndoHistory(watermark);
             }
             if (router.getByteCount() >= ROUTED_BYTES) {
@@ -100,15 +101,20 @@ final class KeyGroupRun implements BatchSink {
         operator.flushRecords();
     }
 
-    /** Formats a batch of rows. */
+    /** Formats a batch of rows. Consecutive rows with one time share a record, which the merge copies at once. */
     @Override
     public void writeBatch(int partition, byte[] batch, int offset, int length) {
         long baseTime = RecordBatchWriter.readBaseTimestampMs(batch, offset);
         for (cursor.wrapBatch(batch, offset, length); cursor.hasNextRecord(); ) {
-            int start = RecordBlocks.startRecord(block, baseTime + cursor.peekTimestampDelta());
-            cursor.readNextRecord();
-            formatter.writeRow(batch, cursor.getValueOffset(), cursor.getValueLength(), block);
-            block.writeByte('\n');
+            long timeDelta = cursor.peekTimestampDelta();
+            int start = RecordBlocks.startRecord(block, baseTime + timeDelta);
+            do {
+                cursor.readNextRecord();
+                formatter.writeRow(batch, cursor.getValueOffset(), cursor.getValueLength(), block);
+                block.writeByte('\n');
+            } while (cursor.hasNextRecord()
+                    && block.getLength() - start < MAX_RECORD_BYTES
+                    && cursor.peekTimestampDelta() == timeDelta);
             RecordBlocks.finishRecord(block, start);
             if (block.getLength() >= RecordBlocks.BLOCK_BYTES) {
                 block = rows.writeBlock(block);

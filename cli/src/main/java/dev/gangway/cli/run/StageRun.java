@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * are merged from a temporary file. The output is the same.
  */
 final class StageRun {
-    private static final int OUTPUT_BYTES = 256 << 10;
+    private static final int OUTPUT_BYTES = 1 << 20;
 
     private final Stage stage;
     private final FileShuffle shuffle;
@@ -80,42 +80,36 @@ final class StageRun {
                 streamRows(keyGroups, output);
             } else {
                 spillRows(keyGroups, Math.min(fittingCount, resources.threadCount()), rowFile);
-                mergeRows(output);
+                printMergedRows(output);
             }
         }
     }
 
     private void streamRows(List<Integer> keyGroups, Consumer<ByteWriter> output) {
-        // More runnable threads than cores would starve the merge and the compiler.
-        Semaphore cores = new Semaphore(resources.threadCount() + 2, true);
+        // Many runnable threads would starve the merge and the compiler. One extra covers the time of a wake-up.
+        Semaphore cores = new Semaphore(resources.threadCount() + 1, true);
         try (TaskPool pool = new TaskPool(Math.max(1, keyGroups.size()))) {
             for (int keyGroup : keyGroups) {
-                BlockQueue queue = new BlockQueue();
-                Future<Long> task = pool.submitTask(() -> {
-                    cores.acquireUninterruptibly();
-                    try {
-                        return runKeyGroup(keyGroup, block -> {
-                            cores.release();
-                            try {
-                                return queue.writeBlock(block);
-                            } finally {
-                                cores.acquireUninterruptibly();
-                            }
-                        });
-                    } finally {
-                        cores.release();
-                        queue.markEnd();
-                    }
-                });
-                rowsByKeyGroup.put(keyGroup, () -> {
-                    ByteWriter block = queue.readBlock();
-                    if (block == null) {
-                        TaskPool.awaitResult(task);
-                    }
-                    return block;
-                });
+                rowsByKeyGroup.put(keyGroup, pool.startProducer(rows -> runWithPermit(keyGroup, rows, cores)));
             }
-            mergeRows(output);
+            printMergedRows(output);
+        }
+    }
+
+    /** Holds a permit, except while it waits for {@code rows}. */
+    private void runWithPermit(int keyGroup, RecordBlocks.Sink rows, Semaphore cores) {
+        cores.acquireUninterruptibly();
+        try {
+            runKeyGroup(keyGroup, block -> {
+                cores.release();
+                try {
+                    return rows.writeBlock(block);
+                } finally {
+                    cores.acquireUninterruptibly();
+                }
+            });
+        } finally {
+            cores.release();
         }
     }
 
@@ -142,17 +136,27 @@ final class StageRun {
                 .processInput(input.openKeyGroup(keyGroup));
     }
 
-    private void mergeRows(Consumer<ByteWriter> output) {
+    /** Merging and writing each take a large part of a core, so they have a thread each. */
+    private void printMergedRows(Consumer<ByteWriter> output) {
+        try (TaskPool pool = new TaskPool(1)) {
+            RecordBlocks.Source text = pool.startProducer(this::mergeRows);
+            for (ByteWriter lines = text.readBlock(); lines != null; lines = text.readBlock()) {
+                output.accept(lines);
+            }
+        }
+    }
+
+    /** The blocks have only the text of the records. */
+    private void mergeRows(RecordBlocks.Sink output) {
         ByteWriter text = new ByteWriter(0);
         for (RecordMerger rows = new RecordMerger(List.copyOf(rowsByKeyGroup.values()));
                 rows.hasRecord();
                 rows.moveToNext()) {
             text.writeBytes(rows.getArray(), rows.getOffset() + Long.BYTES, rows.getLength() - Long.BYTES);
             if (text.getLength() >= OUTPUT_BYTES) {
-                output.accept(text);
-                text.clear();
+                text = output.writeBlock(text);
             }
         }
-        output.accept(text);
+        output.writeBlock(text);
     }
 }

@@ -1,5 +1,8 @@
 package dev.gangway.cli.run;
 
+import dev.gangway.cli.run.sort.BlockQueue;
+import dev.gangway.cli.run.sort.RecordBlocks;
+import dev.gangway.operators.format.ByteWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -7,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A fixed number of threads. Closing it interrupts the unfinished tasks and waits for them. */
 final class TaskPool implements AutoCloseable {
@@ -18,6 +22,25 @@ final class TaskPool implements AutoCloseable {
 
     <T> Future<T> submitTask(Callable<T> task) {
         return executor.submit(task);
+    }
+
+    /** Runs {@code producer} as a task. The result has its blocks, and at their end rethrows what it threw. */
+    RecordBlocks.Source startProducer(Consumer<RecordBlocks.Sink> producer) {
+        BlockQueue queue = new BlockQueue();
+        Future<?> task = executor.submit(() -> {
+            try {
+                producer.accept(queue);
+            } finally {
+                queue.markEnd();
+            }
+        });
+        return () -> {
+            ByteWriter block = queue.readBlock();
+            if (block == null) {
+                awaitResult(task);
+            }
+            return block;
+        };
     }
 
     /** Rethrows what the task threw. */

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
-import dev.gangway.operators.format.ByteSearch;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.JsonScanner;
 import dev.gangway.operators.format.MalformedDataException;
@@ -25,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * one thread.
  */
 public final class JsonAvroEncoder {
+    /** Two quotes and a colon. */
+    private static final int NAME_SYNTAX_BYTES = 3;
+
     /** A field, and where its value lies in the current text. */
     private final class Member {
         final Schema.Field field;
         final byte[] name;
+
+        /** The name with its quotes and colon. */
+        final long[] nameWords;
 
         /** The index of the branch that is not null, in a union of it and null; otherwise -1. */
         final int branchIndex;
@@ -47,10 +52,12 @@ public final class JsonAvroEncoder {
         int start;
 
         int end;
+        boolean hasEscapes;
 
         Member(Schema.Field field, Set<Schema> enclosingRecords) {
             this.field = field;
             name = field.name().getBytes(UTF_8);
+            nameWords = JsonScanner.convertToWords('"' + field.name() + "\":");
             Schema type = field.schema();
             boolean isOptional = type.isUnion() && type.getTypes().size() == 2 && type.isNullable();
             branchIndex = isOptional ? 1 - type.getIndexNamed("null") : -1;
@@ -126,10 +133,16 @@ public final class JsonAvroEncoder {
         }
         int expectedIndex = 0;
         do {
-            if (scanner.scanName() != JsonScanner.Token.STRING) {
-                return false;
+            // Members usually have the order of the schema.
+            int index = expectedIndex;
+            if (index == fields.length
+                    || !scanner.consumeIfPresent(
+                            fields[index].nameWords, fields[index].name.length + NAME_SYNTAX_BYTES)) {
+                if (scanner.scanName() != JsonScanner.Token.STRING) {
+                    return false;
+                }
+                index = findMember(text, fields);
             }
-            int index = findMember(text, fields, expectedIndex);
             if (index < 0) {
                 if (depth > 1) {
                     return false;
@@ -141,7 +154,7 @@ public final class JsonAvroEncoder {
             expectedIndex = index + 1;
             member.start = scanner.findNextOffset();
             if (member.children == null || !scanner.consumeIfPresent('{')) {
-                scanner.scanValue(depth);
+                member.hasEscapes = scanner.scanValue(depth) == JsonScanner.Token.ESCAPED_STRING;
             } else if (!scanMembers(text, member.children, depth + 1)) {
                 return false;
             }
@@ -150,12 +163,11 @@ public final class JsonAvroEncoder {
         return true;
     }
 
-    /** Returns the index of the name that was scanned last, or -1. Members usually have the order of the schema. */
-    private int findMember(byte[] text, Member[] fields, int expectedIndex) {
+    /** Returns the index of the name that was scanned last, or -1. */
+    private int findMember(byte[] text, Member[] fields) {
         int start = scanner.getTokenStart();
         int end = scanner.getTokenEnd();
-        for (int count = 0, index = expectedIndex; count < fields.length; count++, index++) {
-            index = index == fields.length ? 0 : index;
+        for (int index = 0; index < fields.length; index++) {
             byte[] name = fields[index].name;
             if (name.length == end - start && Arrays.equals(text, start, end, name, 0, name.length)) {
                 return index;
@@ -192,7 +204,7 @@ public final class JsonAvroEncoder {
             case '{' -> member.children != null && writeMembers(text, member.children);
             case '[' -> false;
             case '"' ->
-                ByteSearch.findCharacter(text, member.start, member.end, '\\') == member.end
+                !member.hasEscapes
                         && member.scalarWriter.writeScalar(text, member.start + 1, member.end - 1, true, output);
             default -> member.scalarWriter.writeScalar(text, member.start, member.end, false, output);
         };

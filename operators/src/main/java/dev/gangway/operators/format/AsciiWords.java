@@ -35,6 +35,16 @@ final class AsciiWords {
         return (lanes | lanes >>> 16) & 0xFFFFFFFFL;
     }
 
+    /** The inverse of {@link #parseHexDigits}. */
+    static long formatHexDigits(int bytes) {
+        long lanes = Integer.toUnsignedLong(bytes);
+        lanes = (lanes | lanes << 16) & 0x0000FFFF0000FFFFL;
+        lanes = (lanes | lanes << 8) & 0x00FF00FF00FF00FFL;
+        long nibbles = (lanes >>> 4 | lanes << 8) & (0x0F * ONES);
+        long letters = ((nibbles + 6 * ONES) >>> 4) & ONES;
+        return nibbles + '0' * ONES + ('a' - '0' - 10) * letters;
+    }
+
     /** Has the high bit of each byte of {@code word} that is from {@code first} to {@code last}, and no other bit. */
     private static long matchRange(long word, char first, char last) {
         long lowBits = word & ~HIGH_BITS;

@@ -3,6 +3,7 @@ package dev.gangway.operators.format;
 import static dev.gangway.operators.format.AsciiWords.HIGH_BITS;
 import static dev.gangway.operators.format.AsciiWords.ONES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 
@@ -76,6 +77,34 @@ public final class JsonScanner {
             return false;
         }
         position++;
+        return true;
+    }
+
+    /** The UTF-8 bytes of {@code expected} as little-endian words, padded with zeros. */
+    public static long[] convertToWords(String expected) {
+        byte[] bytes = expected.getBytes(UTF_8);
+        long[] words = new long[(bytes.length + Long.BYTES - 1) / Long.BYTES];
+        Key.copyToWords(bytes, 0, bytes.length, words, 0);
+        return words;
+    }
+
+    /** Consumes {@code length} bytes if they come next, after any whitespace, and equal {@code words} from {@link #convertToWords}. */
+    public boolean consumeIfPresent(long[] words, int length) {
+        int offset = findNextOffset();
+        int end = offset + length;
+        if (end > limit) {
+            return false;
+        }
+        int index = 0;
+        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
+            if (Bytes.getLong(text, offset) != words[index++]) {
+                return false;
+            }
+        }
+        if (Bytes.getPartialWord(text, offset, end - offset) != words[index]) {
+            return false;
+        }
+        position = end;
         return true;
     }
 

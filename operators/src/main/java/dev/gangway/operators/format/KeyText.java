@@ -17,7 +17,6 @@ public final class KeyText {
             Pattern.compile("(?i)(?:urn:uuid:|\\{)?([0-9a-f]{8}(?:-?[0-9a-f]{4}){4}[0-9a-f]{8})}?");
     private static final byte[] MINIMUM_LONG = Long.toString(Long.MIN_VALUE).getBytes(US_ASCII);
     private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
-    private static final int[] UUID_DIGIT_OFFSETS = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
 
     private KeyText() {}
 
@@ -86,10 +85,20 @@ public final class KeyText {
     public static void writeUuid(byte[] source, int offset, ByteWriter output) {
         int start = output.reserveBytes(UUID_TEXT_BYTES);
         byte[] text = output.getArray();
-        Arrays.fill(text, start, start + UUID_TEXT_BYTES, (byte) '-');
-        for (int index = 0; index < UUID_BYTES; index++) {
-            putHex(text, start + UUID_DIGIT_OFFSETS[index], source[offset + index]);
-        }
+        long second = AsciiWords.formatHexDigits(Bytes.getInt(source, offset + 4));
+        long third = AsciiWords.formatHexDigits(Bytes.getInt(source, offset + 8));
+        Bytes.putLong(text, start, AsciiWords.formatHexDigits(Bytes.getInt(source, offset)));
+        putDigitGroups(text, start + 8, second);
+        putDigitGroups(text, start + 18, third);
+        Bytes.putLong(text, start + 28, AsciiWords.formatHexDigits(Bytes.getInt(source, offset + 12)));
+    }
+
+    /** Writes a hyphen before each half of {@code digits}. */
+    private static void putDigitGroups(byte[] text, int offset, long digits) {
+        text[offset] = '-';
+        Bytes.putInt(text, offset + 1, (int) digits);
+        text[offset + 5] = '-';
+        Bytes.putInt(text, offset + 6, (int) (digits >>> Integer.SIZE));
     }
 
     static void writeHex(byte[] source, int offset, int length, ByteWriter output) {

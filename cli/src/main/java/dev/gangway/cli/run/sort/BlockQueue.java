@@ -6,9 +6,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Passes blocks from one thread to another. Three buffers circulate, so the writer waits for a slow reader. */
+/** Passes blocks from one thread to another. Four buffers circulate, so the writer waits for a slow reader. */
 public final class BlockQueue implements RecordBlocks.Sink, RecordBlocks.Source {
-    private static final int BUFFER_COUNT = 3;
+    private static final int BUFFER_COUNT = 4;
 
     /** A buffer doubles when a record passes the block size. */
     public static final int MAX_BYTES = 2 * BUFFER_COUNT * RecordBlocks.BLOCK_BYTES;
