@@ -48,3 +48,48 @@ A watchdog recorded the stack of every event loop that was blocked for 25 ms.
 - A worker's first prepare takes up to 80 ms, much of it in positioning window cursors. Indexing a promoted key group takes 30 to 80 ms of the first epoch. Starting that at `Start` would save an estimated 40 ms, and was not built.
 - About 2, 4 and 6 s after one kill, all traffic of the dead worker's host stopped for 100 ms, with no loop blocked. Such peaks extend the catch-up from 1 s to over 4 s. The first guess was the loading of new standby copies,
   but that begins only after 3 s, and fetches of 64 KiB did not remove the peaks. The period suggests that the guest returns the freed memory to its hypervisor; that was not confirmed.
+
+## After 0.3.0: the rows of one topic trailed, and a backlog looked like slow nodes
+
+**Problem.** Under overload the card rows trailed by 46 s and the others by 21 s. On 150 hosts a backlog of 30M events took 16 s for merchant rows and 30 s for card rows,
+with the workers mostly idle, and it caused exclusions. Release 0.3.0 had removed the epoch's size limit, and nothing had replaced it.
+
+That backlog is only 9 MB of input per member, and fits every buffer. So the lead over the committed epoch and deferred ranges, the first suspects, play no part in it. By reading, three things did:
+
+| cause | effect | change |
+|---|---|---|
+| all waiting barriers merged into one pass | a pass of seconds, for which a window key group got the work of one barrier. It then had only idle time, and there was none | `BarrierPass` ends at a byte limit. A barrier grants work in proportion to its input and its duration |
+| each member sent up to 32 MiB at once | eight members share a shard, which refuses appends beyond 64 MiB. Refused payloads were sent again, and producers queued behind them | [`AppendWindow`](#appends) |
+| a worker's delay included its barriers' wait for the log | the members of the slowest shard looked slow | the [running time of a pass](fewer-heuristics.md#a-workers-own-work) |
+
+### Who gets the loop's time
+
+| option | why not |
+|---|---|
+| rows before barriers while there is a backlog | one slow key group would keep the whole job in that backlog |
+| half of the time for lagging key groups | a slow key group would overload a member that is half busy, and rules that cost over half would still trail |
+| **work in proportion to input and event time** | chosen. Whether a key group lags then does not depend on how barriers merge |
+
+### Appends
+
+A member may have its share of 4 MiB per shard in flight, and a group at least 32 MiB. A fixed share would limit a hot partition to about nine times the mean rate. So a full window grows while
+its round trip is under 100 ms. These numbers are reasoned from a log node's 50 to 100 MB/s; this host cannot add network delay, so none was tuned.
+
+### Measurements
+
+The changes were made together, and measured on a 32-core host that other work kept at a load average of 70 to 150. Old (`1c228fe4`) and new ran at the same time.
+
+| run | | old | new |
+|---|---|---|---|
+| `suites/overload` with `--seconds 18`, one pair; P99 in s | unique, card, merchant | 26.1, **40.4**, 26.3 | 36.9, 37.0, 37.0 |
+| | P50 of the card rows | 37.8 | 23.0 |
+| `benchmarks/isolation --backlog-seconds 8`, one pair | the live job's P99 beside the drain, ms | 200 | 143 |
+| | events/s drained: alone; shared | 1.14M; 0.78M | 1.14M; 0.82M |
+| 8 workers at 400K events/s, all paused for 15 s, three pairs | catch-up, s | 14.0, 11.9, 9.4 | 13.5, 6.2, 10.1 |
+| | stall, s | 17.4, 19.7, 16.0 | 16.5, 15.8, 17.8 |
+
+The loop does the same work either way, so the other topics now wait for their share of the card rows. With `--seconds 9` the old code did not trail, probably because no window had expired yet. The paused runs
+were limited by the host's CPU, and show no gain beyond their noise.
+
+In a run of 150 workers on 14 hosts with the old code, the drain took 9 s. The hosts of the measuring consumers were 6.3 of 8 cores busy meanwhile, and one log host lost 3.5 cores to steal. So
+that figure may not be the engine's.

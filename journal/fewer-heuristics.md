@@ -54,3 +54,19 @@ The survivors are uneven for that long.
 
 Not measured again, since positions changed neither kind. In [standby-state.md](standby-state.md), stored copies alone stall a group of 4 for 3.6 s instead of 0.6, and indexed copies
 alone take over ten times the CPU and twice the memory of stored ones.
+
+## A worker's own work
+
+A barrier's time in operators began at its arrival. So it included the waits for the log, for shuffle credit and for a restore, and grew with the input of merged barriers. On 150 workers, one to three
+healthy ones were excluded 4 to 5 s after a cold start, in two of three runs. Each exclusion costs two restarts.
+
+| before | now |
+|---|---|
+| the time from a barrier's arrival to the end of its pass | the time that the loop spent in one pass, whose input is bounded |
+| operator time counts only while no worker is excluded | removed: skew makes passes more frequent, not longer. At most a quarter of the workers is excluded in any case |
+| 100 ms for 3 s | the log nodes' rule: 50 ms for 12 s, or twice the delay for half the period, down to 3 s |
+| a second set of limits for the other workers of a slow host | those that lag, by the test that also prolongs an exclusion |
+
+**Wrong guess:** 100 ms for 12 s. A worker that is stopped for 250 of every 280 ms delays only about half of its probes that long, and was never excluded. The short period had caught it by chance.
+
+The price is that such a worker now keeps its tasks for about 12 s. In one run on real processes each second's P99 reached 0.6 to 1.1 s meanwhile.
