@@ -56,3 +56,26 @@ Prefetching the pairs before they expire took distinct counts from 3,002 to 2,41
 Skipping the whole event would let one odd amount hide it from the count. So only the aggregate ignores the value, and an `invalid_value` row reports it.
 
 Recounting those rows exposed a gap in the verifier: of two equal copies, it cannot always tell which one was on time, and so which offset the row must name. It now accepts either.
+
+## Below twice the plain count
+
+Distinct counts in both stages, and a minimum with a maximum, cost 2.1 times the plain count. Each build ran `BenchmarkMember` in a class loader of its own, and all took turns of
+200 ms of event time on one core. Without that pinning, two equal builds differed by 22%; with it, by 2%. The host's speed still changed the ratios by up to 0.15 between rows.
+
+| change | before | after |
+|---|---|---|
+| `MIN+MAX`: results are longs instead of `FieldValue`s, a short Avro row is written in one piece, and records are prefetched when they are added | 1.89 | 1.73 |
+| `DISTINCT`: the same, and keys are compared without `Arrays.equals` | 2.15 | 2.03 |
+| Not kept: two elements in the key's record instead of three | 1.73 | 1.82 |
+| Not kept: prefetching 8 slots of the pairs' index instead of 4 | 2.14 | 2.09 |
+| Committed, then replaced: half the load in that index, for 13 bytes more per event, and fewer branches | 2.15 | 1.99 |
+| A log of occurrences instead of a record for each pair | 2.00 | 1.93 |
+| Prefetching those occurrences | 1.87 | 1.81 |
+
+The prefetch at the lookup was wasted for a slide of 100 ms: the entry is added up to four barriers later. Moving it took the merchant stage from 711 to 534 ns, with the new rows.
+
+A distinct count needs only each pair's latest event time. So an occurrence supersedes the previous one when it is added, and an expiry subtracts 1 unless it was superseded. That removes the allocation, the reference count
+and the slot removal of each pair, and the index is that of the ids. We expected a ratio of 1.5. The probe of a large index and the repeated pairs of hot keys still miss the cache, and a sum alone costs 1.3.
+The card stage takes 75 bytes per event instead of 82. The cost: a pair that repeats now takes about 35 bytes for each occurrence with a new time, where it took none.
+
+The plain count did not gain: 0.98 and 1.01 of the former build. A lower load or longer prefetches in its key index changed nothing (1.01), so its misses are those of the records.

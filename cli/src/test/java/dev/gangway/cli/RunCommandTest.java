@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -212,6 +213,26 @@ class RunCommandTest {
                         "\"card_id\":1001,\"window_end\":1772442004501,\"count_10s\":2",
                         "\"merchant_id\":null",
                         "missing_key");
+    }
+
+    @Test
+    void readsAPipe() throws Exception {
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Process writer = new ProcessBuilder("cp", EXAMPLE_CSV.toString(), pipe.toString()).start();
+        try {
+            assertThat(runJob(EXAMPLE_JOB, pipe)).isEqualTo(runJob(EXAMPLE_JOB, EXAMPLE_CSV));
+        } finally {
+            writer.destroy();
+        }
+    }
+
+    @Test
+    void readsUtf16() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("input.csv"), Files.readString(EXAMPLE_CSV), StandardCharsets.UTF_16);
+        assertThat(runJob(EXAMPLE_JOB, file)).isEqualTo(runJob(EXAMPLE_JOB, EXAMPLE_CSV));
     }
 
     @Test

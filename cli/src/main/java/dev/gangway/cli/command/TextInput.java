@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -48,7 +49,7 @@ public final class TextInput {
         String magic = new String(input.readNBytes(MAGIC_BYTES), ISO_8859_1);
         input.reset();
         if (magic.startsWith(GZIP_MAGIC)) {
-            return openUtf8Stream(new GZIPInputStream(input, GZIP_BUFFER_BYTES), name);
+            return openUtf8Stream(openGzipStream(input), name);
         }
         FORMATS_BY_MAGIC.forEach((prefix, format) -> {
             if (magic.startsWith(prefix)) {
@@ -67,5 +68,17 @@ public final class TextInput {
         }
         input.skipNBytes(magic.startsWith(UTF_8_BYTE_ORDER_MARK) ? UTF_8_BYTE_ORDER_MARK.length() : 0);
         return input;
+    }
+
+    /** The JDK looks for a further gzip member only if bytes are available, which a pipe may deny before its end. */
+    private static InputStream openGzipStream(InputStream input) throws IOException {
+        return new GZIPInputStream(
+                new FilterInputStream(input) {
+                    @Override
+                    public int available() {
+                        return 1;
+                    }
+                },
+                GZIP_BUFFER_BYTES);
     }
 }

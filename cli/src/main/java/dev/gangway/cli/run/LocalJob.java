@@ -9,8 +9,10 @@ import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +36,8 @@ final class LocalJob {
      */
     static List<String> runJob(JobSpec fileJob, Path file, RunResources resources, Consumer<ByteWriter> output)
             throws IOException {
-        try (InputStream input = openFile(file)) {
+        try (InputStream bytes = openFile(file);
+                InputStream input = openText(bytes, file)) {
             ChunkReader reader = new ChunkReader(input, resources.chunkBytes());
             try (InputFormat format = InputFormat.detectFormat(reader, createLocalJob(fileJob, 1), resources)) {
                 JobSpec job = createLocalJob(fileJob, reader.hasOneChunkAtMost() ? 1 : RunResources.KEY_GROUP_COUNT);
@@ -68,8 +71,14 @@ final class LocalJob {
         if (Files.isDirectory(file)) {
             throw new InputFileException(0, "expected a file; found a directory");
         }
+        // The stream of Files.newInputStream cannot read a pipe, but its exceptions name the cause.
+        file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+        return new FileInputStream(file.toFile());
+    }
+
+    private static InputStream openText(InputStream bytes, Path file) throws IOException {
         try {
-            return TextInput.openUtf8Stream(Files.newInputStream(file), file.toString());
+            return TextInput.openUtf8Stream(bytes, file.toString());
         } catch (ZipException | EOFException error) {
             throw InputFileException.describeDamagedGzip();
         }
