@@ -109,6 +109,10 @@ public record ClusterLayout(ClusterSettings settings) {
         return role.name().toLowerCase(Locale.ROOT);
     }
 
+    static int parseNodeIndex(String nodeId) {
+        return Integer.parseInt(nodeId.substring(nodeId.lastIndexOf('-') + 1));
+    }
+
     private static String formatNodeId(NodeRole role, int index) {
         return formatRole(role) + "-" + index;
     }

@@ -31,9 +31,12 @@ final class NodeProcesses {
     private static final String PENDING_SIGNALS_PREFIX = "ShdPnd:";
     private static final int SIGKILL = 9;
 
-    /** Linux weighs sessions against each other where autogroups are on, and threads otherwise, so this lowers both. */
-    private static final List<String> LOW_PRIORITY_COMMAND =
-            List.of("sh", "-c", "{ echo 10 >/proc/self/autogroup; } 2>/dev/null; exec nice -n 10 \"$@\"", "sh");
+    /**
+     * Runs a command at a low priority on the CPUs in {@code $0}. Linux weighs sessions against each other where
+     * autogroups are on, and threads otherwise, so this lowers both. The command also runs if it cannot be pinned.
+     */
+    private static final String OVERSUBSCRIBED_SCRIPT =
+            "{ echo 10 >/proc/self/autogroup; taskset -pc \"$0\" $$ >/dev/null; } 2>/dev/null; exec nice -n 10 \"$@\"";
 
     private final ClusterDirectory directory;
     private final String markerPrefix;
@@ -81,7 +84,7 @@ final class NodeProcesses {
     }
 
     /** The process gets its own session and none of the caller's streams, so it outlives the caller's terminal. */
-    StartedNode startProcess(NodeConfig config, List<String> jvmOptions, boolean lowPriority) throws IOException {
+    StartedNode startProcess(NodeConfig config, List<String> jvmOptions, boolean oversubscribed) throws IOException {
         Path configFile = directory.getConfigFile(config.id());
         Path logFile = directory.getLogFile(config.id());
         PrivateFiles.createDirectories(configFile.resolveSibling(""));
@@ -90,8 +93,9 @@ final class NodeProcesses {
         NodeConfigFile.writeConfig(configFile, config);
 
         List<String> command = new ArrayList<>(List.of("setsid"));
-        if (lowPriority) {
-            command.addAll(LOW_PRIORITY_COMMAND);
+        if (oversubscribed) {
+            String cpuList = CpuAffinity.readOwnAffinity().chooseCpuList(ClusterLayout.parseNodeIndex(config.id()));
+            command.addAll(List.of("sh", "-c", OVERSUBSCRIBED_SCRIPT, cpuList));
         }
         command.addAll(List.of(Installation.getJavaExecutable().toString(), markerPrefix + config.id()));
         command.addAll(Installation.listNodeJvmOptions(config.role()));

@@ -19,7 +19,7 @@ final class Deployments {
     /** Each barrier costs every member a round of messages. The interval grows by a step for this many members. */
     private static final int MEMBERS_PER_STEP = 100;
     /** Likewise for the members that share the cores of one host. */
-    private static final int HOST_MEMBERS_PER_STEP = 40;
+    private static final int HOST_MEMBERS_PER_STEP = 30;
 
     private Deployments() {}
 
