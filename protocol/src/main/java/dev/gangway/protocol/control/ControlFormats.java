@@ -7,13 +7,19 @@ import static dev.gangway.protocol.wire.BinaryFormat.writeInts;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EmitPosition;
+import dev.gangway.protocol.cluster.MemberMetrics;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.CoordinatorMessage.Heartbeat;
 import dev.gangway.protocol.control.CoordinatorMessage.Probe;
 import dev.gangway.protocol.control.NodeMessage.EpochPrepared;
+import dev.gangway.protocol.control.NodeMessage.MemberProgress;
 import dev.gangway.protocol.control.NodeMessage.ProbeReply;
+import dev.gangway.protocol.control.NodeMessage.WorkerHeartbeat;
 import dev.gangway.protocol.wire.BinaryFormat;
+import dev.gangway.protocol.wire.MessageCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 
 /**
  * The formats of the messages that every worker exchanges in every epoch, or while it is idle. A change needs a new
@@ -92,6 +98,46 @@ final class ControlFormats {
                             in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()),
                     in.readLong(),
                     in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null));
+
+    private static final BinaryFormat<MemberMetrics> METRICS = MessageCodec.createCborFormat(MemberMetrics.class);
+
+    private static final BinaryFormat<MemberProgress> PROGRESS = new BinaryFormat<>(
+            MemberProgress.class,
+            (out, progress) -> {
+                out.writeLong(progress.attempt())
+                        .writeInt(progress.memberIndex())
+                        .writeLong(progress.durableWatermark())
+                        .writeLong(progress.stalledMs())
+                        .writeShort(progress.waitingFor().size());
+                for (String nodeId : progress.waitingFor()) {
+                    writeBytes(out, nodeId.getBytes(StandardCharsets.UTF_8));
+                }
+                MemberMetrics metrics = progress.metrics();
+                out.writeInt(progress.shuffleStep())
+                        .writeBoolean(progress.restoring())
+                        .writeLong(progress.passMs())
+                        .writeBoolean(metrics != null);
+                if (metrics != null) {
+                    METRICS.writer().accept(out, metrics);
+                }
+            },
+            in -> new MemberProgress(
+                    in.readLong(),
+                    in.readInt(),
+                    in.readLong(),
+                    in.readLong(),
+                    Stream.generate(() -> new String(readBytes(in), StandardCharsets.UTF_8))
+                            .limit(in.readUnsignedShort())
+                            .toList(),
+                    in.readInt(),
+                    in.readBoolean(),
+                    in.readLong(),
+                    in.readBoolean() ? METRICS.reader().apply(in) : null));
+
+    static final BinaryFormat<WorkerHeartbeat> WORKER_HEARTBEAT = new BinaryFormat<>(
+            WorkerHeartbeat.class,
+            (out, heartbeat) -> PROGRESS.writeList(out.writeLong(heartbeat.wallClockMs()), heartbeat.members()),
+            in -> new WorkerHeartbeat(in.readLong(), PROGRESS.readList(in)));
 
     static final BinaryFormat<Heartbeat> HEARTBEAT = new BinaryFormat<>(
             Heartbeat.class,

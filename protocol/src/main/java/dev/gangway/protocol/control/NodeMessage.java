@@ -18,11 +18,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface NodeMessage {
     MessageCodec<NodeMessage> CODEC = new MessageCodec<>(
             ControlFormats.VERSION,
-            List.of(ControlFormats.EPOCH_PREPARED, ControlFormats.PROBE_REPLY),
+            List.of(ControlFormats.EPOCH_PREPARED, ControlFormats.PROBE_REPLY, ControlFormats.WORKER_HEARTBEAT),
             List.of(
                     RegisterWorker.class,
                     RegisterLogNode.class,
-                    WorkerHeartbeat.class,
                     LogHeartbeat.class,
                     Prepared.class,
                     AttemptFailed.class,

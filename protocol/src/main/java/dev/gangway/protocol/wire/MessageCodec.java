@@ -105,7 +105,7 @@ public final class MessageCodec<M> {
         }
     }
 
-    private static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
+    public static <T> BinaryFormat<T> createCborFormat(Class<T> type) {
         ObjectWriter writer = MAPPER.writerFor(type);
         ObjectReader reader = MAPPER.readerFor(type);
         return new BinaryFormat<>(
