@@ -275,6 +275,12 @@ class WorkerFailureTest {
         assertThat(cluster.getJob("job").timeliness().cause()).startsWith("the job has restarted: worker worker-1");
 
         cluster.runForMs(3_000);
+        assertThat(cluster.getJob("job").timeliness().cause())
+                .as("the job advances, so it has passed the hold")
+                .isEqualTo("the job has not caught up with its input, and its slowest step is first_shuffle");
+
+        cluster.behavior.hungWorker = "worker-0";
+        cluster.runForMs(1_000);
         assertThat(cluster.getJob("job").timeliness().cause()).isEqualTo("the watermark waits for steady producer 42");
     }
 

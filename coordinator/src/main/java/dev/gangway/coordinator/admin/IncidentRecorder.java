@@ -144,7 +144,7 @@ final class IncidentRecorder {
             return incident;
         }
         return incident.withDetail(
-                incident.detail().equals(TimelinessReader.CATCHING_UP)
+                TimelinessReader.isUnexplained(incident.detail())
                         ? cause
                         : incident.detail() + CAUSE_SEPARATOR + cause);
     }

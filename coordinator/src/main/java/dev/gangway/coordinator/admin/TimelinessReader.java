@@ -30,6 +30,8 @@ final class TimelinessReader {
     /** The cause of a delay that nothing else explains. */
     static final String CATCHING_UP = "the job has not caught up with its input";
 
+    private static final String SLOWEST_STEP_PREFIX = CATCHING_UP + ", and its slowest step is ";
+
     /** Beyond {@code max_out_of_orderness}. It covers processing, the commit interval and an ordinary restart. */
     private static final long MAX_PROCESSING_LAG_MS = 1_000;
     /** A new job must first commit. Rows flow without a coordinator, so a new one must first collect the missed commits. */
@@ -115,6 +117,11 @@ final class TimelinessReader {
         return logClockOffsetMs;
     }
 
+    /** Whether {@code cause} names neither a fault nor a node. */
+    static boolean isUnexplained(String cause) {
+        return cause.equals(CATCHING_UP) || cause.startsWith(SLOWEST_STEP_PREFIX);
+    }
+
     /** Whether the sources can learn the end offsets of the input. */
     boolean isInputAvailable(Job job) {
         return describeOutage(streamInputShardIds(job)) == null;
@@ -155,8 +162,10 @@ final class TimelinessReader {
         List<JobStatus.Restart> restarts = job.history().recentRestarts();
         JobStatus.Restart restart = restarts.isEmpty() ? null : restarts.get(restarts.size() - 1);
         boolean restarted = restart != null && Math.abs(nowMs - restart.timeMs()) < RECENT_RESTART_MS;
-        // Producers hold the watermark briefly all the time, and a restarted job replays such holds.
+        // Producers hold the watermark briefly all the time, and a job that is behind replays such holds.
+        boolean advancing = nowMs - job.progress().commitTimeMs() < MAX_PROCESSING_LAG_MS / 2;
         if (hold != null
+                && !(advancing && hold.cause().equals(WatermarkHold.STEADY_PRODUCER))
                 && (hold.producerId() == null
                         || (!restarted && nowMs + logClockOffsetMs - hold.sinceMs() > MAX_PROCESSING_LAG_MS))) {
             return "the watermark waits for " + hold.describeWait();
@@ -164,6 +173,10 @@ final class TimelinessReader {
             return "the job has restarted: " + restart.cause();
         }
         String slowestId = metrics.findSlowestWorker();
-        return slowestId == null ? CATCHING_UP : CATCHING_UP + ", and worker " + slowestId + " is the slowest";
+        if (slowestId != null) {
+            return CATCHING_UP + ", and worker " + slowestId + " is the slowest";
+        }
+        String step = metrics.findSlowestStep();
+        return step == null ? CATCHING_UP : SLOWEST_STEP_PREFIX + step;
     }
 }

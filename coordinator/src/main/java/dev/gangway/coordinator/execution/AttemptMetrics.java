@@ -225,6 +225,11 @@ public final class AttemptMetrics {
                 metrics.hold());
     }
 
+    /** The step of a barrier with the highest recent P99, or null without samples. */
+    public @Nullable String findSlowestStep() {
+        return steps.findSlowestStep();
+    }
+
     /** Null unless one worker was slow in more than half of the recent epochs. */
     public @Nullable String findSlowestWorker() {
         long[] members = slowestMembers.toSortedArray();

@@ -11,11 +11,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An {@link EventLoop} on one Netty thread. */
 final class NettyEventLoop implements EventLoop {
     private static final HostUptime HOST_UPTIME = new HostUptime();
+    private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
 
+    private final StallLogger stallLogger =
+            new StallLogger(StallLogger::readUsage, message -> LOG.warn("This loop {}", message));
     private final IoEventLoop thread;
     private final List<IoEventLoop> ioThreads;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -49,12 +54,13 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     public void executeTask(Runnable task) {
-        executeOn(thread, task);
+        enqueueTask(thread, thread.inEventLoop() ? new GuardedTask(task) : new TimedTask(task, getNanoTime()));
     }
 
     @Override
     public Timer scheduleTask(long delayNs, Runnable task) {
-        return new FutureTimer(thread.schedule(new GuardedTask(task), delayNs, TimeUnit.NANOSECONDS));
+        return new FutureTimer(
+                thread.schedule(new TimedTask(task, getNanoTime() + delayNs), delayNs, TimeUnit.NANOSECONDS));
     }
 
     /** A timer that a task starts runs after its thread's next poll, whose frames precede {@code task} in this loop's queue. */
@@ -83,8 +89,12 @@ final class NettyEventLoop implements EventLoop {
 
     /** Enqueues {@code task} on {@code executor}, with this loop's handling of errors and of shutdown. */
     void executeOn(io.netty.channel.EventLoop executor, Runnable task) {
+        enqueueTask(executor, new GuardedTask(task));
+    }
+
+    private void enqueueTask(io.netty.channel.EventLoop executor, Runnable task) {
         try {
-            executor.execute(new GuardedTask(task));
+            executor.execute(task);
         } catch (RejectedExecutionException e) {
             if (!stopped) {
                 throw e;
@@ -127,6 +137,23 @@ final class NettyEventLoop implements EventLoop {
 
         @Override
         public void run() {
+            runGuarded(task);
+        }
+    }
+
+    /** A timer, or a task from another thread. */
+    private final class TimedTask implements Runnable {
+        private final Runnable task;
+        private final long dueNs;
+
+        TimedTask(Runnable task, long dueNs) {
+            this.task = task;
+            this.dueNs = dueNs;
+        }
+
+        @Override
+        public void run() {
+            stallLogger.checkTask(dueNs, getNanoTime());
             runGuarded(task);
         }
     }
