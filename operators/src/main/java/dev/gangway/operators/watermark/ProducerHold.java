@@ -146,7 +146,7 @@ final class ProducerHold {
     }
 
     WatermarkHold describeHold(long clockMs) {
-        boolean backlog = hasBacklog(clockMs);
+        boolean backlog = hasBacklog(clockMs, position.getTimeMs());
         return new WatermarkHold(
                 backlog ? WatermarkHold.BACKLOG : WatermarkHold.STEADY_PRODUCER, position.getTimeMs(), producerId);
     }
@@ -165,7 +165,7 @@ final class ProducerHold {
         long timeMs = position.getTimeMs();
         return timeMs != NONE
                 && ((isSteady() && availableUntilMs - Math.max(timeMs, lastBatchTimeMs) <= source.producerTimeoutMs())
-                        || hasBacklog(availableUntilMs));
+                        || hasBacklog(availableUntilMs, timeMs));
     }
 
     /** The clock at which timeouts stand still. A connection to a former leader never returns, so later faults add no wait. */
@@ -174,11 +174,11 @@ final class ProducerHold {
     }
 
     /** The batches of a short backlog follow each other quickly, so a short fault causes only a short wait. */
-    private boolean hasBacklog(long clockMs) {
+    private boolean hasBacklog(long clockMs, long positionMs) {
         if (catchUpTimeMs == NONE || clockMs - catchUpTimeMs > source.failoverTimeoutMs()) {
             return false;
         }
-        long timeoutMs = Math.min(BACKLOG_TIMEOUT_MS, 2 * (lastProgressMs - position.getTimeMs()));
+        long timeoutMs = Math.min(BACKLOG_TIMEOUT_MS, 2 * (lastProgressMs - positionMs));
         return clockMs - lastProgressMs <= Math.max(timeoutMs, isSteady() ? source.producerTimeoutMs() : 0);
     }
 
@@ -220,7 +220,7 @@ final class ProducerHold {
         long appendTimeMs = batch.getAppendTimeMs();
         long maxPromptAgeMs = findMaxPromptAgeMs(source, batch);
         long previousMs = position.getTimeMs();
-        boolean hadBacklog = hasBacklog(appendTimeMs);
+        boolean hadBacklog = hasBacklog(appendTimeMs, previousMs);
         // A batch without a newer record, such as a resent duplicate, says nothing about the producer's delay.
         boolean isNewer = batch.getTypicalTimeMs() > (hadBacklog ? previousMs : lastBatchTimeMs);
         if (isNewer && backlog && !hadBacklog && !isSteady()) {
@@ -244,7 +244,8 @@ final class ProducerHold {
         lastAppendMs = appendTimeMs;
         lastBatchTimeMs = batch.usesMedian() ? batch.getTypicalTimeMs() : position.getTimeMs();
         if (isNewer) {
-            updateBacklog(batch, backlog, hadBacklog);
+            // The gap may have changed the producer's steadiness, and with it the backlog's timeout.
+            updateBacklog(batch, backlog, hasBacklog(appendTimeMs, previousMs));
         }
         updateEstimate(batch, position.getTimeMs() > previousMs, duringFault);
     }
