@@ -54,5 +54,5 @@ One log node led only job shards, and was stopped for 100 ms of every second in 
 ## Open
 
 - Overload: with 1.6M events/s into one loop, the card rows trail by 46 s instead of 24 s. By reading, a lagging key group gets little work while input waits, and then reads its changelog back. The slow end of a backlog on 150 hosts may have the same cause.
-- A backlog of a consumer, such as the recount's, still delays live rows.
-- A log node is excluded after 1.5 s at 25 ms. In one run, that caused five departures of leaders and four returns, and most of the seconds above 400 ms. A longer period was not measured.
+- A backlog of a consumer, such as the recount's, still delays live rows. See [backlog-reads.md](backlog-reads.md).
+- A log node is excluded after 1.5 s at 25 ms. In one run, that caused five departures of leaders and four returns, and most of the seconds above 400 ms. See [leader-changes.md](leader-changes.md).

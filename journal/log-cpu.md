@@ -32,3 +32,23 @@ per wake-up from 100-210 µs to 60-80 µs, and the workers waited that much long
 - Socket I/O on the loop would save six of ten hand-offs, but adds the I/O threads' 0.4 cores to the loop's 0.4 at this rate.
 - Fetch sessions: nearly every partition has rows in every epoch.
 - `io.netty.buffer.checkAccessible=false`: the checks are up to 12% of the samples, probably the cache misses that the next access would take, and they catch a use after release.
+
+## Wake-ups, syncs and stalls
+
+On 18 hosts at 2M events/s, a log node's profile had 16% in file writes, 13% in syncs, and 15% in polling and in waking other threads.
+
+| change | measurement | outcome |
+|---|---|---|
+| 1 I/O thread instead of 4, without TLS | on those hosts, one run each: 22.5 cores instead of 25.8 | built |
+| no I/O thread | 20.0 cores there. On one busy host at 300,000 events/s, 2.1 against 2.0 | not built: a node's highest rate would fall |
+| changelogs flush every 32 ms instead of 8; 1 MiB flushes at once | with 1 I/O thread instead of 2, on one busy host at 800,000 events/s: 3.85 µs per event instead of 3.93, in one run each, which is noise | built; no row waits for a changelog |
+| `posix_fadvise(DONTNEED)` behind every write, so that page cache pages are reused | the disk threads took 0.8 cores with and without it | not built |
+| prefault the heap | young collections took 3 to 8 ms, but 18 to 45 ms in most of those that promoted 1 MiB or more. Not measured afterwards | built; it needs `-Xms` near `-Xmx` |
+| a rewritten segment is synced every 2 MiB | not measured | built |
+| seal segments early, so that a short retention rewrites none | **wrong guess:** a segment already spans an eighth of the retention | reverted |
+
+A probe recorded the stack of every loop task over 4 ms. On a host with a load average above 60, most of these were in calls that wake another thread, or in no particular place, so they show
+preemption. Among the last 60 of one node, none was in index encoding, a file's creation or its deletion.
+
+With 39 idle jobs and 237 shards, three log nodes took 0.65 cores with C1. A third was ticks, and a third was sockets. Scanning every job's pins for every shard, and counting absent gaps,
+were 14% of the samples and are gone; the total was not measured again.
