@@ -129,3 +129,28 @@ Of at least 5,300 new simulation seeds, five fail: 31654, 32030, 32799 and 34423
 
 With 40 producers of either client on one host, the [settings for short stalls](../docs/kafka-clients.md#short-stalls) gave stalls of 5 to 7.5 s in pauses and
 partitions of a log node (`tools/fault-matrix/run`, with `-X` and `--source`).
+
+## After release 0.3.0
+
+[Outliers](producer-position.md) and [short delays](read-clock.md) have entries of their own.
+
+| finding | change |
+|---|---|
+| seed 32799: a retry went to a node that fell silent during the wait | a silence takes over the start of every hold after which clients retry, not only of `reconnect` |
+| seed 34423: a relocated node restarted and forgot its previous address | the coordinator tells each of its processes for 60 s |
+| seeds 31654 and 32030: after an accepted loss, records were late up to a second beyond the commit | no fault of the holds; the bound is now the end of the rows |
+| seed 41035: a modelled client forgot a closed connection when the host lost power later | the model was wrong |
+| in 2 of 11 power losses of all log hosts, Java clients with five unanswered requests got no reset and waited 30 s | a host that has booted since its shard's last entry counts as silent. Treating every unclean end so would stall a mere kill of all nodes for 75 s |
+| slow librdkafka producers learned of a killed leader up to 1 s after their next record, after the wait | the leader's end counts as a refusal for 10 s, if the topic has irregular producers |
+| a steady producer that is not idempotent returns under a new id, and later faults suspended the old id's timeout | they no longer do. This can explain stalls of 4.5 s, but none was reproduced |
+| a cold log made the standard load look irregular, so leader changes stalled it for 3 s during the next minute | an irregularity is remembered for three times its duration, from 10 to 60 s |
+
+**The cold start** now stops the watermark at the first record, and each first batch that arrives behind renews the wait. Steady producers end it after four times the delay of their first batches, and at least 500 ms.
+Requests for metadata or a producer id were rejected as evidence: in a fleet whose producers restart they never end, and they do not say that any record is old.
+
+On a host at a load average of about 80, the first records of 200 cold Java clients were all on time. The standard load at 200,000 events/s was not exact there, with either release: its generator fell 7 s behind and sent nothing for over 1.5 s.
+
+**A step that producers share and that is then reversed** stays unsolved. Once the log has adopted it, the watermark has passed the later event times, and it cannot decrease.
+Only a longer wait before the adoption would help, and a paused VM's producers are refused for that long.
+
+**Still over their targets:** the fleet's stall after a 5 s pause is 8.0 to 10.4 s, probably because each refusal of an old batch starts `retry_timeout` again. One kill with librdkafka stalled for 3.8 s.
