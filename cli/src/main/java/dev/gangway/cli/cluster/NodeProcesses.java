@@ -36,7 +36,7 @@ final class NodeProcesses {
      * autogroups are on, and threads otherwise, so this lowers both. The command also runs if it cannot be pinned.
      */
     private static final String OVERSUBSCRIBED_SCRIPT =
-            "{ echo 10 >/proc/self/autogroup; taskset -pc \"$0\" $$ >/dev/null; } 2>/dev/null; exec nice -n 10 \"$@\"";
+            "{ echo 10 >/proc/self/autogroup; taskset -pc \"$0\" $$ >/dev/null; } 2>/dev/null; exec nice -n 5 \"$@\"";
 
     private final ClusterDirectory directory;
     private final String markerPrefix;
