@@ -26,6 +26,7 @@ The features have their own random source, so a seed without any runs as before.
 | finding | outcome |
 |---|---|
 | An exception row was written twice. The coordinator's clock was two days behind, so a new `max_out_of_orderness` applied to batches that had been read, and changed which producers the replay took for a backlog. [updated-settings.md](updated-settings.md) had called that harmless | the switch follows the log's clock; `UpdatedSettingsTest.outOfOrdernessSwitchesByTheClockOfTheLog` |
+| A stage that was added to a failed job counted with the former `retention` for ever. Its fill copied the job before the fence had fixed the start of the new value | the fill waits for the fence; `UpdatedSettingsTest.stageThatIsAddedToAFailedJobUsesItsNewRetention` |
 | While a job read an output topic, no consent to a loss in that shard and no `node abandon` ever returned, since only input shards reported their end offsets | fixed; `ChainedJobsTest.readerContinuesAfterAConsentToLostRows` |
 | A group that was planned during a switch kept the stages of an update that a later one had replaced | it is planned again |
 | During a switch, status gave the new `min_parallelism` for the former group | fixed |

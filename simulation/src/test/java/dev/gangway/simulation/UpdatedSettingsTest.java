@@ -3,6 +3,7 @@ package dev.gangway.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
@@ -121,6 +122,32 @@ class UpdatedSettingsTest {
         assertThat(status.history().maxOutOfOrderness())
                 .singleElement()
                 .satisfies(former -> assertThat(former.untilMs()).isBetween(updateMs + 200, fixture.getTimeMs() + 300));
+    }
+
+    /** A failed job switches at once, but the new retention has its start only when the log has confirmed the fence. */
+    @Test
+    void stageThatIsAddedToAFailedJobUsesItsNewRetention() {
+        fixture.submitJob(createJob(1_000, 300, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(4);
+        base.cluster.setMemoryLimit(1);
+        fixture.waitForJob("job", status -> status.state() == JobState.FAILED);
+        base.cluster.raiseMemoryLimit();
+        base.runForSeconds(1);
+        base.getLogNode(0).pauseProcess();
+        base.simulator.scheduleAction(Duration.ofMillis(500), base.getLogNode(0)::resumeProcess);
+
+        fixture.updateJob(createJob(60_000, 300, CARDS, CountingFixture.createWindow("card", "added")));
+        base.simulator.runFor(Duration.ofMillis(150));
+        CountingFixture.Event event = fixture.sendEvent(77, fixture.getTimeMs() - 2_500);
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.stopSending("job");
+
+        assertThat(countUniqueRows(event)).isOne();
+        assertThat(fixture.readRows("added"))
+                .containsAll(fixture.readRows("cards").stream()
+                        .filter(row -> CountingFixture.findFirstRowTime(List.of(row)) >= event.timeMs() + 2_000)
+                        .toList());
     }
 
     /** The fill of the added stage reads across all of the updates. */

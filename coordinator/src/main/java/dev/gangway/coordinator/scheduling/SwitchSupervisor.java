@@ -194,7 +194,9 @@ public final class SwitchSupervisor {
         boolean steady = copies.stream().anyMatch(copy -> copy.state() == JobState.RUNNING)
                 && job.fence().pendingSwitch() == null;
         if (fill == null) {
+            // The fill copies the job's updated settings, whose start is known only once the fence is confirmed.
             boolean due = store.getProposed().findActiveCopy(job) != null
+                    && job.fence().endWatermark() != null
                     && job.fence().pendingSwitch() == null
                     && !job.definition().listFillingStages().isEmpty();
             return !due
