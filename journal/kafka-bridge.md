@@ -38,3 +38,15 @@ A header alone cannot protect history, since a live job's watermark has followed
 
 One run, with a `live` job, `max_out_of_orderness: 1s` and `--from latest`: `load --rate 3000 --duration 85s` wrote to a Kafka broker, and the import was paused for 65 s. None of the 255,000 records
 was late, `verify` printed `EXACT`, and Kafka's copy of `card-counts` had as many rows as ours, 252,374. Latency and the highest rate of one bridge process were not measured.
+
+## Latency
+
+One run each at 10,000 events/s on a busy host (`benchmarks/suites/bridge`), in ms:
+
+| progress | P50 | P99 | cores of the import | late records |
+|---|---|---|---|---|
+| every 100 ms | 160 | 254 | 0.23 | 7 |
+| as often as each partition has a record, up to every 10 ms; a pause of Kafka holds it from 30 ms instead of 200 | 94 | 276; three later runs had 153 to 234 | 0.40 | not noted; 0 to 16 in the later runs |
+
+A fixed 10 ms was rejected without a measurement: an idle partition would store 8.6 million records of progress a day. The two changes were made together. The
+lower threshold probably causes much of the tail, since a pause then delays rows by three times its length.
