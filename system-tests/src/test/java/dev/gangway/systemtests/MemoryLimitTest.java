@@ -64,6 +64,6 @@ class MemoryLimitTest {
                 job.toString(),
                 "--input",
                 input.toString());
-        assertThat(result.requireExitCode(1).stderr()).contains("does not fit in memory");
+        assertThat(result.requireExitCode(1).stderr()).contains("the heap is too small", "GANGWAY_JAVA_OPTIONS=-Xmx");
     }
 }
