@@ -19,7 +19,18 @@ final class FileShuffle implements AutoCloseable {
     /** The outgoing edges of one thread. */
     final class Router implements RecordRouter {
         private final @Nullable RunBuffer[] buffersByStageId = new RunBuffer[JobSpec.EXCEPTIONS_STAGE_ID + 1];
+        private final int maxBufferedBytes;
+        private long producerRank;
         private long byteCount;
+
+        private Router(int maxBufferedBytes) {
+            this.maxBufferedBytes = maxBufferedBytes;
+        }
+
+        /** Records with equal times reach their stage in the order of {@code rank}. Requires that none is buffered. */
+        void setProducerRank(long rank) {
+            producerRank = rank;
+        }
 
         @Override
         public void routeRecord(int stageId, int keyGroup, byte[] record, int offset, int length) {
@@ -30,15 +41,12 @@ final class FileShuffle implements AutoCloseable {
             }
             buffer.addRecord(keyGroup, record, offset, length);
             byteCount += length;
+            if (byteCount >= maxBufferedBytes) {
+                flushRecords();
+            }
         }
 
-        /** The size of the records since the last flush. */
-        long getByteCount() {
-            return byteCount;
-        }
-
-        /** Records with equal times reach their stage in the order of {@code producerRank}. */
-        void flushRecords(long producerRank) {
+        void flushRecords() {
             for (RunBuffer buffer : buffersByStageId) {
                 if (buffer != null) {
                     buffer.flushRecords(producerRank);
@@ -54,8 +62,8 @@ final class FileShuffle implements AutoCloseable {
         }
     }
 
-    Router createRouter() {
-        return new Router();
+    Router createRouter(int maxBufferedBytes) {
+        return new Router(maxBufferedBytes);
     }
 
     ExternalSort getSort(int stageId) {

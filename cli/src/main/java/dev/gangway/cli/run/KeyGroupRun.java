@@ -13,7 +13,6 @@ import dev.gangway.operators.stage.OperatorContext;
 import dev.gangway.operators.stage.Stage;
 import dev.gangway.operators.stage.StageOperator;
 import dev.gangway.operators.state.MemoryAccount;
-import dev.gangway.operators.state.SortedRecords;
 import dev.gangway.protocol.job.Watermarks;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * that input, so its rows have the same order on every host.
  */
 final class KeyGroupRun implements BatchSink {
-    private static final int BARRIER_BYTES = 64 << 10;
     private static final int ROUTED_BYTES = 384 << 10;
     private static final int MAX_RECORD_BYTES = 2 << 10;
     private static final int MAX_EMIT_WORK = 1 << 16;
@@ -31,7 +29,6 @@ final class KeyGroupRun implements BatchSink {
     static final int BUFFER_BYTES = 4 * ROUTED_BYTES;
 
     private final int keyGroup;
-    private final long producerRank;
     private final FileShuffle.Router router;
     private final StageOperator operator;
     private final MemoryAccount memory = MemoryAccount.createUnlimited();
@@ -40,65 +37,48 @@ final class KeyGroupRun implements BatchSink {
     private final RecordBlocks.Sink rows;
     private final RecordCursor cursor = new RecordCursor();
     private ByteWriter block = new ByteWriter(0);
+    private int maxChangelogBytes;
 
-    KeyGroupRun(Stage stage, int keyGroup, FileShuffle.Router router, RowFormatter formatter, RecordBlocks.Sink rows) {
+    KeyGroupRun(Stage stage, int keyGroup, FileShuffle shuffle, RowFormatter formatter, RecordBlocks.Sink rows) {
         this.keyGroup = keyGroup;
-        this.router = router;
+        router = shuffle.createRouter(ROUTED_BYTES);
         this.formatter = formatter;
         this.rows = rows;
         // Above the rank of every chunk of the source.
-        producerRank = (stage.getStageId() + 1L) << Integer.SIZE | keyGroup;
+        router.setProducerRank((stage.getStageId() + 1L) << Integer.SIZE | keyGroup);
         StepCounts counts = new StepCounts();
         counts.setStartMs(Long.MAX_VALUE);
         operator = stage.createOperator(new OperatorContext(router, counts, true));
         state = stage.createState(keyGroup, Watermarks.MIN, memory);
     }
 
-    /** Returns the largest size that the state and the input of a barrier had. */
-    long processInput(RecordMerger input) {
-        SortedRecords records = new SortedRecords();
+    /** Returns about the largest size that the state and the changelog's buffers had. */
+    long processInput(RecordMerger sortedInput) {
         long peakBytes = 0;
-        while (input.hasRecord()) {
-            long watermark = readUntilBarrier(input, records);
-            int inputBytes = records.getByteCount();
-            advanceWatermark(records, watermark);
-            // The operator copies its input to a changelog batch.
-            peakBytes = Math.max(peakBytes, memory.getUsedBytes() + 2L * inputBytes);
-            if (state != null && input.hasRecord()) {
-                state.releaseUndoHistory(watermark);
+        BarrierInput input = new BarrierInput(sortedInput);
+        while (input.startBarrier()) {
+            operator.processRecords(keyGroup, input, state, this::applyChangelog, this);
+            operator.flushRecords();
+            while (state instanceof DeferredState deferred
+                    && !deferred.emitRows(input.getWatermark(), MAX_EMIT_WORK, this)) {
+                peakBytes = Math.max(peakBytes, memory.getUsedBytes());
             }
-            if (router.getByteCount() >= ROUTED_BYTES) {
-                router.flushRecords(producerRank);
+            peakBytes = Math.max(peakBytes, memory.getUsedBytes());
+            if (state != null && sortedInput.hasRecord()) {
+                state.releaseUndoHistory(input.getWatermark());
             }
         }
-        router.flushRecords(producerRank);
+        router.flushRecords();
         rows.writeBlock(block);
-        return peakBytes;
+        // The writer of a batch has two buffers, which grow by doubling.
+        return peakBytes + 4L * maxChangelogBytes;
     }
 
-    /** Returns the barrier's watermark, which is a step boundary. */
-    private static long readUntilBarrier(RecordMerger input, SortedRecords records) {
-        for (long lastTime = Watermarks.MIN; input.hasRecord(); input.moveToNext()) {
-            if (records.getByteCount() >= BARRIER_BYTES && Watermarks.roundDownToStep(input.getTime()) > lastTime) {
-                return Watermarks.roundDownToStep(input.getTime());
-            }
-            lastTime = input.getTime();
-            records.addRecord(input.getArray(), input.getOffset(), input.getLength());
+    private void applyChangelog(int partition, byte[] batch, int offset, int length) {
+        maxChangelogBytes = Math.max(maxChangelogBytes, length);
+        if (state instanceof DeferredState) {
+            state.applyChangelog(batch, offset, length);
         }
-        return Watermarks.MAX;
-    }
-
-    private void advanceWatermark(SortedRecords records, long watermark) {
-        if (state instanceof DeferredState deferred) {
-            BatchSink changelog = (partition, batch, offset, length) -> deferred.applyChangelog(batch, offset, length);
-            operator.processRecords(keyGroup, records, state, changelog, this);
-            while (!deferred.emitRows(watermark, MAX_EMIT_WORK, this)) {
-                // Each call does a bounded amount of work.
-            }
-        } else {
-            operator.processRecords(keyGroup, records, state, (partition, batch, offset, length) -> {}, this);
-        }
-        operator.flushRecords();
     }
 
     /** Formats a batch of rows. Consecutive rows with one time share a record, which the merge copies at once. */

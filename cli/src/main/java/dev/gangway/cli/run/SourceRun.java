@@ -14,10 +14,13 @@ final class SourceRun {
     /** The end of the year 9999. Results do not depend on today's date, and a time in microseconds is still future. */
     private static final long LATEST_APPEND_TIME_MS = 253_402_300_799_999L;
 
+    /** The records of a chunk can be much larger than its text. */
+    private static final int ROUTED_BYTES = 3 << 20;
+
     /** The buffers and the source of one chunk at a time. */
     private final class ChunkTask implements Callable<ChunkTask> {
         final ChunkReader.Chunk chunk = new ChunkReader.Chunk();
-        final FileShuffle.Router router = shuffle.createRouter();
+        final FileShuffle.Router router = shuffle.createRouter(ROUTED_BYTES);
         final EventRouter edges = plan.createSourceEdges(router);
         final LocalSource source = new LocalSource(job, appendTimeMs, edges);
         final InputFormat.Parser parser = format.createParser(source);
@@ -27,13 +30,14 @@ final class SourceRun {
             byte[] text = chunk.text.getArray();
             int invalidOffset = Utf8Text.findInvalidSequence(text, 0, chunk.text.getLength());
             source.resetSummary();
+            router.setProducerRank(chunk.index);
             if (invalidOffset < chunk.text.getLength()) {
                 long line = chunk.firstLine + Utf8Text.countLineBreaks(text, 0, invalidOffset);
                 throw ChunkReader.describeInvalidText(line);
             }
             parser.parseRows(chunk);
             edges.flushRecords();
-            router.flushRecords(chunk.index);
+            router.flushRecords();
             return this;
         }
     }

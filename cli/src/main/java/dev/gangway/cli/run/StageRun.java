@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
  * are merged from a temporary file. The output is the same.
  */
 final class StageRun {
-    private static final int OUTPUT_BYTES = 1 << 20;
 
     private final Stage stage;
     private final FileShuffle shuffle;
@@ -56,7 +55,9 @@ final class StageRun {
                 .boxed()
                 .sorted(Comparator.comparingLong(keyGroup -> -inputBytes[keyGroup]))
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (keyGroups.isEmpty()) {
+        if (keyGroups.size() <= 1) {
+            // A small input can have any number of rows, which need no file.
+            streamRows(keyGroups, output);
             return;
         }
         try (input;
@@ -131,8 +132,7 @@ final class StageRun {
     }
 
     private long runKeyGroup(int keyGroup, RecordBlocks.Sink rows) {
-        return new KeyGroupRun(
-                        stage, keyGroup, shuffle.createRouter(), formats.createFormatter(stage.getStageId()), rows)
+        return new KeyGroupRun(stage, keyGroup, shuffle, formats.createFormatter(stage.getStageId()), rows)
                 .processInput(input.openKeyGroup(keyGroup));
     }
 
@@ -153,7 +153,7 @@ final class StageRun {
                 rows.hasRecord();
                 rows.moveToNext()) {
             text.writeBytes(rows.getArray(), rows.getOffset() + Long.BYTES, rows.getLength() - Long.BYTES);
-            if (text.getLength() >= OUTPUT_BYTES) {
+            if (text.getLength() >= RecordBlocks.BLOCK_BYTES) {
                 text = output.writeBlock(text);
             }
         }

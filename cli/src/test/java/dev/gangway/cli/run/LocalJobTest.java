@@ -138,11 +138,25 @@ class LocalJobTest {
         assertThat(temporaryDirectory).isEmptyDirectory();
     }
 
+    /** The input of the one millisecond is released in several parts. */
+    @Test
+    void firstLineOfAnIdIsCanonicalAmongEqualTimes() throws Exception {
+        String input = IntStream.range(0, 20_000)
+                .mapToObj(index -> index % 10_000 + ",1,1," + index / 10_000 + ",5")
+                .collect(Collectors.joining("\n", "id,card,shop,amount,time\n", ""));
+        List<String> rows = runJob(JOB, input.getBytes(UTF_8), 1, ONE_CHUNK_BYTES, LARGE_MEMORY_BYTES);
+        assertThat(rows.subList(0, 10_000)).allMatch(row -> row.contains("unique") && row.contains("\"amount\":0"));
+        assertThat(rows.get(10_000)).endsWith("\"window_end\":6,\"count_1s\":10000,\"count_6s\":10000}");
+    }
+
     @Test
     void onlyALargeInputNeedsTheTemporaryDirectory() throws Exception {
         byte[] input = String.join("\n", generateCsvLines()).getBytes(UTF_8);
         temporaryDirectory = temporaryDirectory.resolve("absent");
         assertThat(runJob(JOB, input, 2, ONE_CHUNK_BYTES, LARGE_MEMORY_BYTES)).isNotEmpty();
+        byte[] oneRow = "id,card,shop,amount,time\n1,1,1,1,1".getBytes(UTF_8);
+        assertThat(runJob(JOB.replace("slide: 2s", "slide: 1ms"), oneRow, 2, ONE_CHUNK_BYTES, SMALL_MEMORY_BYTES))
+                .hasSize(4002);
         assertThatThrownBy(() -> runJob(JOB, input, 2, SMALL_CHUNK_BYTES, SMALL_MEMORY_BYTES))
                 .hasMessageContaining("absent: no such directory; select another with --temp-dir");
     }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * A reusable view of records that a {@link StageInput} released together, ordered by effective time and then by
- * arrival. Records with the same effective time are always released together.
+ * arrival. Records with the same effective time are released together, unless they arrived in canonical order.
  */
 public final class ReleasedRecords {
     private byte[] array = new byte[0];

@@ -3,7 +3,7 @@ package dev.gangway.operators.state;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.Bytes;
 
-/** Buffers the records of one barrier for an executor that has sorted them by effective time. Reusable. */
+/** Buffers consecutive records for an executor that has sorted them by effective time. Reusable. */
 public final class SortedRecords implements StageInput {
     /** Each record follows its length, as in a {@link TimeBucket}. */
     private final ByteWriter records = new ByteWriter(1024);

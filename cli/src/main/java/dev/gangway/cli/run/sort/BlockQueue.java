@@ -6,25 +6,24 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Passes blocks from one thread to another. Four buffers circulate, so the writer waits for a slow reader. */
+/** Passes blocks from one thread to another. A bounded number of buffers circulate, so the writer waits for a slow reader. */
 public final class BlockQueue implements RecordBlocks.Sink, RecordBlocks.Source {
-    private static final int BUFFER_COUNT = 4;
+    /** A merge waits for its slowest source, and the others stop when their buffers are full. */
+    private static final int MAX_BUFFER_COUNT = 16;
 
-    /** A buffer doubles when a record passes the block size. */
-    public static final int MAX_BYTES = 2 * BUFFER_COUNT * RecordBlocks.BLOCK_BYTES;
+    /** Has space for the record that passes the block size. */
+    private static final int BUFFER_BYTES = RecordBlocks.BLOCK_BYTES + (8 << 10);
+
+    public static final int MAX_BYTES = MAX_BUFFER_COUNT * BUFFER_BYTES;
 
     /** An empty block marks the end. */
     private final BlockingQueue<ByteWriter> fullBlocks = new LinkedBlockingQueue<>();
 
     private final BlockingQueue<ByteWriter> freeBuffers = new LinkedBlockingQueue<>();
-    private ByteWriter currentBlock = new ByteWriter(0);
+    private @Nullable ByteWriter currentBlock;
 
-    public BlockQueue() {
-        // The writer and the reader have one each.
-        for (int count = 2; count < BUFFER_COUNT; count++) {
-            freeBuffers.add(new ByteWriter(0));
-        }
-    }
+    /** The writer brings the first. */
+    private int bufferCount = 1;
 
     @Override
     public ByteWriter writeBlock(ByteWriter block) {
@@ -32,6 +31,10 @@ public final class BlockQueue implements RecordBlocks.Sink, RecordBlocks.Source 
             return block;
         }
         fullBlocks.add(block);
+        if (freeBuffers.isEmpty() && bufferCount < MAX_BUFFER_COUNT) {
+            bufferCount++;
+            return new ByteWriter(BUFFER_BYTES);
+        }
         return takeBlock(freeBuffers);
     }
 
@@ -42,8 +45,10 @@ public final class BlockQueue implements RecordBlocks.Sink, RecordBlocks.Source 
 
     @Override
     public @Nullable ByteWriter readBlock() {
-        currentBlock.clear();
-        freeBuffers.add(currentBlock);
+        if (currentBlock != null) {
+            currentBlock.clear();
+            freeBuffers.add(currentBlock);
+        }
         currentBlock = takeBlock(fullBlocks);
         return currentBlock.getLength() == 0 ? null : currentBlock;
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordBlocks {
     /** The size at which a writer passes a block on. */
-    public static final int BLOCK_BYTES = 160 << 10;
+    public static final int BLOCK_BYTES = 248 << 10;
 
     private RecordBlocks() {}
 
