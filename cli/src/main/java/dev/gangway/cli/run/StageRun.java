@@ -87,8 +87,9 @@ final class StageRun {
     }
 
     private void streamRows(List<Integer> keyGroups, Consumer<ByteWriter> output) {
-        // Many runnable threads would starve the merge and the compiler. One extra covers the time of a wake-up.
-        Semaphore cores = new Semaphore(resources.threadCount() + 1, true);
+        // Many runnable threads would starve the merge and the compiler. A fair semaphore would pass a permit on after
+        // every block, through one chain of wake-ups; with this one, a key group runs until its queue is full.
+        Semaphore cores = new Semaphore(resources.threadCount() + 1);
         try (TaskPool pool = new TaskPool(Math.max(1, keyGroups.size()))) {
             for (int keyGroup : keyGroups) {
                 rowsByKeyGroup.put(keyGroup, pool.startProducer(rows -> runWithPermit(keyGroup, rows, cores)));
