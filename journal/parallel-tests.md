@@ -22,6 +22,7 @@ All runs shared the host with other builds, at a load average of 60 to 120. No r
 | 135c1c2c | 32 | 701 s, of which the system tests took 346 s | passed |
 | a93cb80c | 32 | 812 s, of which the system tests took 428 s | one test expected an outdated message |
 | 135c1c2c | 2 | 46 minutes | 21 tests of the Raft layer failed |
+| 16df0568 | 2 | 46 minutes | only the test of the outdated message failed |
 
 The Raft tests asked JUnit for 8 threads, but its pool starts another thread whenever a test waits for a future. So all of their clusters ran at once, and on
 2 cores they elected no leader within 60 s. The pool is now bounded by half of the cores, and those tests pass on 2 cores with unchanged timeouts.
