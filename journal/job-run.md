@@ -24,7 +24,7 @@ state that it would have in a cluster, and chooses its own barriers. The stages 
 ## What we measured
 
 The host had a load average of 60 to 120 on 32 vCPUs, and the same run took from 29 to 51 s of CPU time. So the figures below come from profiles, or from runs at the same time.
-[Performance](../docs/performance.md#job-run) has the comparison with DuckDB.
+[Performance](../docs/performance.md) has the comparison with DuckDB.
 
 | change | effect |
 |---|---|
