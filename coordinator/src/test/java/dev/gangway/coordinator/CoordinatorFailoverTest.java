@@ -94,6 +94,20 @@ class CoordinatorFailoverTest {
                 .doesNotContainAnyElementsOf(lostIds);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"worker-0", "log-0"})
+    void newLeaderWaitsForANodeWhoseFirstConnectionIsReset(String nodeId) {
+        SimulatedCluster cluster = startJobOnHosts(4, 1);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(1_500);
+
+        cluster.simulator.getNetwork().resetConnections(cluster.getLeaderHost(), cluster.getHost(nodeId));
+        cluster.runForMs(5_000);
+
+        assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
+        assertThat(cluster.getClusterStatus().shards()).allMatch(shard -> shard.leaderEpoch() == 1);
+    }
+
     @Test
     void failoverWaitsForAHostThatTriesTheFormerLeaderOnceMore() {
         SimulatedCluster cluster = startJobOnHosts(4, 1);

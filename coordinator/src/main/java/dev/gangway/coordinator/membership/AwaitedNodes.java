@@ -23,6 +23,7 @@ final class AwaitedNodes {
     private final LeaderClock clock;
 
     private final Map<String, String> hostsByNodeId = new TreeMap<>();
+    private final boolean hasInheritedNodes;
     private long graceStartMs;
     private int resumedWorkerCount;
 
@@ -36,6 +37,12 @@ final class AwaitedNodes {
         metadata.getLogNodes().stream()
                 .filter(node -> node.info().alive())
                 .forEach(node -> hostsByNodeId.put(node.id(), node.host()));
+        hasInheritedNodes = !hostsByNodeId.isEmpty();
+    }
+
+    /** Whether this term began with nodes in use, less than one grace period ago. */
+    boolean isFailoverRecent() {
+        return hasInheritedNodes && clock.getTimeMs() < GRACE_MS;
     }
 
     Set<String> getNodeIds() {

@@ -250,9 +250,18 @@ public final class Membership {
 
             @Override
             public void onClose() {
-                handleClose(session, clock.getRecentPauseMs(AwaitedNodes.GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS);
+                handleClose(session, mayNodeHaveTimedOut());
             }
         });
+    }
+
+    /**
+     * Whether a node may have left because this leader answered too late, during a pause or among the registrations
+     * after a failover. A write to the closed socket then resets the connection, which discards {@code Reconnecting}.
+     */
+    private boolean mayNodeHaveTimedOut() {
+        return clock.getRecentPauseMs(AwaitedNodes.GRACE_MS / 2) >= DISCONNECTING_PAUSE_MS
+                || awaited.isFailoverRecent();
     }
 
     private void removeSession(Session session) {
