@@ -218,6 +218,17 @@ class WireProtocolTest {
     }
 
     @Test
+    void disconnectsAProducerWhoseMetadataHasNoTopicId() {
+        RawClient producer = connectClient();
+        ProduceRequestData request = createProduce(-1, 0, 10);
+        request.topicData().forEach(topic -> topic.setTopicId(Uuid.ZERO_UUID));
+        producer.sendRequest(request, 13);
+        simulator.runUntil(producer::isClosed, Duration.ofSeconds(1));
+        assertThat(producer.getResponseCount()).isZero();
+        assertThat(cluster.getStoredCodecIds()).isEmpty();
+    }
+
+    @Test
     void appendsEverythingThatWasSentWithoutAcksBeforeTheClose() {
         RawClient producer = connectClient();
         producer.sendRequest(new MetadataRequestData(), 8);

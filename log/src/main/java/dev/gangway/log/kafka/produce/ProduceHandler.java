@@ -38,6 +38,7 @@ public final class ProduceHandler {
             "Gangway does not support transactions; remove transactional.id and use an idempotent producer";
 
     private static final int LEADER_HINT_VERSION = 10;
+    private static final int TOPIC_ID_VERSION = 13;
 
     /** An earlier client does not know KAFKA_STORAGE_ERROR, and would not retry it. */
     private static final short STORAGE_ERROR_VERSION = 4;
@@ -67,6 +68,10 @@ public final class ProduceHandler {
     }
 
     public void handleProduce(KafkaRequest<ProduceRequestData> request) {
+        if (lacksTopicId(request)) {
+            request.closeConnection();
+            return;
+        }
         ProduceResponseData response = new ProduceResponseData();
         Countdown countdown = new Countdown(() -> finishRequest(request, response));
         validator.beginRequest();
@@ -102,6 +107,16 @@ public final class ProduceHandler {
             }
         }
         countdown.completePart();
+    }
+
+    /**
+     * A Java client whose metadata is from a release without topic ids sends the zero id. It matches no response to its
+     * batches, which would then block until {@code delivery.timeout.ms}. After a disconnection it refreshes and retries.
+     */
+    private static boolean lacksTopicId(KafkaRequest<ProduceRequestData> request) {
+        return request.getVersion() >= TOPIC_ID_VERSION
+                && request.getBody().topicData().stream()
+                        .anyMatch(topic -> topic.topicId().equals(Uuid.ZERO_UUID));
     }
 
     private ByteBuf validateBatch(KafkaRequest<ProduceRequestData> request, PartitionProduceData partition) {
