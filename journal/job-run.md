@@ -34,10 +34,14 @@ The host had a load average of 60 to 120 on 32 vCPUs, and the same run took from
 | `UseCondCardMark` | 50 s instead of 59; most of the difference was in C1's code, so it may be noise |
 | `LoopUnrollLimit=0` (with `LoopOptsCount=5`, which was not kept), and then `InlineSmallCode=1000` | C2: 6.5, 5.7 and 4.2 s |
 | `InitialRAMPercentage=0.3` | 750 MB instead of 1.09 GB, at about the same CPU time |
+| 16 buffers for each key group instead of 4 | no effect by itself: still 2 or 3 runnable threads |
+| An unfair semaphore: a key group keeps its core until its queue is full | 5 or more runnable threads; with the buffers, 13 s instead of 20, while DuckDB went from 13 to 11 |
+| Not kept: a fixed young generation of 1 GiB | the first stage allocates 1.4 GB, and one collection took 1 s |
 | Not kept: `-TieredCompilation` | 14.0 s of wall time instead of 11.7 |
 | Not kept: `PerMethodTrapLimit=0` | C2 took 4.9 s instead of 5.2, and the workers more |
 
-The profile is now flat: no method has 5%. A third of the CPU time is the compiler, page faults and the start of the JVM.
+The goal of beating DuckDB is missed for plain counts: 6.2 s against 4.4 on a quiet host, where our SQL is twice as fast as the first comparison's. We use 20 s of CPU time against 15, and
+3.3 of the four cores. The start of the JVM and the first key group of each stage run alone. The profile is now flat: no method has 5%. A third of the CPU time is the compiler, page faults and the start of the JVM.
 
 Wrong guesses: we blamed a run at one core of four on the design, but other processes with a higher priority were pinned to those cores. And the cache of recent minutes in
 `TimeParser` would have missed on nearly every row of a shuffled month; it now caches days.
