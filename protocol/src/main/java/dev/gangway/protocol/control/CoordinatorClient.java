@@ -29,6 +29,7 @@ public final class CoordinatorClient implements CoordinatorSession {
     private static final long TICK_MS = 200;
     private static final int SILENT_TICK_LIMIT = 4;
     private static final int IDLE_SILENT_TICK_LIMIT = 2;
+    private static final int MAX_REGISTRATION_TICK_LIMIT = 4 * SILENT_TICK_LIMIT;
     private static final long RECONNECT_DELAY_MS = 20;
     private static final long SLOW_RECONNECT_DELAY_MS = 250;
     private static final int FAST_RECONNECT_COUNT = 150;
@@ -42,6 +43,8 @@ public final class CoordinatorClient implements CoordinatorSession {
     private @Nullable Connection connection;
     private EventLoop.@Nullable Timer tickTimer;
     private CoordinatorMessage.@Nullable Refused lastRefusal;
+    private @Nullable Address silentAddress;
+    private int registrationTickLimit = SILENT_TICK_LIMIT;
     private boolean registered;
     private boolean idle;
     private int silentTickCount;
@@ -112,6 +115,7 @@ public final class CoordinatorClient implements CoordinatorSession {
         } else {
             silentTickCount = 0;
             failedConnectionCount = 0;
+            silentAddress = null;
             registered = true;
             if (message instanceof CoordinatorMessage.Probe probe) {
                 sendMessage(new NodeMessage.ProbeReply(probe.timeNs()));
@@ -138,12 +142,31 @@ public final class CoordinatorClient implements CoordinatorSession {
     }
 
     private void checkSilence() {
-        if (connection != null && ++silentTickCount > (idle ? IDLE_SILENT_TICK_LIMIT : SILENT_TICK_LIMIT)) {
+        if (connection != null && ++silentTickCount > getSilentTickLimit()) {
             LOG.info("Coordinator {} is silent", address);
+            recordSilence();
             sendMessage(new NodeMessage.Reconnecting());
             reopenConnection(null);
         }
         scheduleTick();
+    }
+
+    private int getSilentTickLimit() {
+        if (idle) {
+            return IDLE_SILENT_TICK_LIMIT;
+        }
+        return address.equals(silentAddress) ? registrationTickLimit : SILENT_TICK_LIMIT;
+    }
+
+    /**
+     * Doubles the timeout for a coordinator that is silent repeatedly. It may be overloaded, and nodes that register
+     * again at a fixed interval would keep it so. See journal/latency-on-hosts.md.
+     */
+    private void recordSilence() {
+        registrationTickLimit = address.equals(silentAddress)
+                ? Math.min(2 * registrationTickLimit, MAX_REGISTRATION_TICK_LIMIT)
+                : SILENT_TICK_LIMIT;
+        silentAddress = address;
     }
 
     private void reopenConnection(@Nullable Address leaderAddress) {

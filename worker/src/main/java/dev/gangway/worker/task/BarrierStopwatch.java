@@ -2,6 +2,7 @@ package dev.gangway.worker.task;
 
 import dev.gangway.protocol.cluster.BarrierTrace;
 import dev.gangway.protocol.cluster.EpochStep;
+import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,9 @@ final class BarrierStopwatch {
         this.loop = loop;
     }
 
-    /** {@code previousWatermark} is the time of the barrier's oldest possible row. */
+    /** {@code previousWatermark} is the time of the barrier's oldest possible row. A job's first barrier has none, and is not timed. */
     void startBarrier(long previousWatermark, long watermark) {
-        if (openTraces.size() < MAX_OPEN_COUNT) {
+        if (previousWatermark > Watermarks.MIN && openTraces.size() < MAX_OPEN_COUNT) {
             openTraces.add(new OpenTrace(watermark, loop.getCurrentTimeMs() - previousWatermark, loop.getNanoTime()));
         }
     }
