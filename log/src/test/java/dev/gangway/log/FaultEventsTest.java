@@ -338,6 +338,31 @@ class FaultEventsTest {
         }
     }
 
+    /** No process that has observed the power loss survives, and the rebooted host answers. */
+    @ParameterizedTest(name = "rolling={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceOfAFormerProcessOutlastsARestartOfAllNodes(boolean rolling) {
+        long failureMs = getTimeMs();
+        cluster.getHost("log2").cutPower();
+        pollReports(5_000);
+        cluster.getHost("log2").restartProcess();
+        cluster.awaitHealthy();
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getHost(nodeId).restartProcess();
+            if (rolling) {
+                cluster.runForMs(1_000);
+                cluster.awaitHealthy();
+            }
+        }
+        cluster.awaitHealthy();
+
+        List<LogEvent> events = poller.pollEvents(3_000);
+        assertThat(decodeReports(events)).allMatch(report -> report.ongoing().contains(SILENT_NODE));
+        assertThat(events.get(events.size() - 1).timeMs()
+                        - getLast(decodeReports(events)).silenceMs())
+                .isBetween(failureMs - 200, failureMs + 50);
+    }
+
     @Test
     void silentNodeThatLeadsNothingIsAFault() {
         cluster.getHost("log2").cutPower();

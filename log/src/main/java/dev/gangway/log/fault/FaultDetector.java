@@ -110,6 +110,7 @@ public final class FaultDetector {
         peersById.forEach((peerId, peer) -> {
             if (!peerIds.contains(peerId)) {
                 recordVanishing(peer);
+                inheritSilences(peerId);
             }
         });
         peersById.keySet().retainAll(peerIds);
@@ -194,7 +195,8 @@ public final class FaultDetector {
                         .map(entry -> new NodeReport.WrittenTopic(
                                 entry.getKey(),
                                 entry.getValue().getIrregularForMs(nowMs),
-                                findObservedSilenceMs(entry.getValue())))
+                                findObservedSilenceMs(entry.getValue()),
+                                findFormerSilenceMs(entry.getValue())))
                         .toList());
     }
 
@@ -205,6 +207,7 @@ public final class FaultDetector {
         }
         if (!peer.isSameProcess(report)) {
             recordVanishing(peer);
+            inheritSilences(peerId);
         }
         recordAnswer(peer, report);
         // The stored topology may be of any age. A peer that started earlier reports the silences that still matter.
@@ -221,16 +224,36 @@ public final class FaultDetector {
         for (NodeReport.WrittenTopic written : report.writtenTopics()) {
             TopicFaults topic = getTopic(written.topicId());
             topic.written = true;
-            if (written.silenceMs() == NO_SILENCE) {
-                topic.silenceStartsByReporterMs.remove(peerId);
-            } else {
-                topic.silenceStartsByReporterMs.put(peerId, pauses.getRunningTimeMs() - written.silenceMs());
-            }
+            storeSilence(topic.silenceStartsByReporterMs, peerId, written.silenceMs());
+            storeSilence(topic.formerSilenceStartsByReporterMs, peerId, written.formerSilenceMs());
             if (written.irregularForMs() > 0) {
                 // Counted from before the report, so that its echo cannot extend the period.
                 topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
             }
         }
+    }
+
+    private void storeSilence(Map<String, Long> startsByReporterMs, String peerId, long silenceMs) {
+        if (silenceMs == NO_SILENCE) {
+            startsByReporterMs.remove(peerId);
+        } else {
+            startsByReporterMs.put(peerId, pauses.getRunningTimeMs() - silenceMs);
+        }
+    }
+
+    /** The process of {@code peerId} can no longer report the silences that only it has observed, nor their end. */
+    private void inheritSilences(String peerId) {
+        for (TopicFaults topic : topicsById.values()) {
+            Long startMs = topic.formerSilenceStartsByReporterMs.remove(peerId);
+            if (startMs != null) {
+                topic.recordVanishing(startMs);
+            }
+        }
+    }
+
+    /** Continues a silence that began {@code silenceMs} ago, and whose end this process cannot observe. */
+    void continueSilence(TopicFaults topic, long silenceMs) {
+        topic.recordVanishing(pauses.getRunningTimeMs() - silenceMs);
     }
 
     private void recordAnswer(PeerPresence peer, NodeReport report) {
@@ -259,6 +282,7 @@ public final class FaultDetector {
         if (refused) {
             recordVanishing(peer);
         }
+        inheritSilences(peerId);
         peer.recordEnd(pauses.getRunningTimeMs());
     }
 
@@ -266,10 +290,7 @@ public final class FaultDetector {
     private void recordVanishing(PeerPresence peer) {
         long runningMs = pauses.getRunningTimeMs();
         if (peer.mayHaveVanished(runningMs)) {
-            topicsById
-                    .values()
-                    .forEach(topic ->
-                            topic.vanishedMs = Math.max(topic.vanishedMs, runningMs - peer.getSilenceMs(runningMs)));
+            topicsById.values().forEach(topic -> continueSilence(topic, peer.getSilenceMs(runningMs)));
         }
     }
 
@@ -279,7 +300,7 @@ public final class FaultDetector {
      */
     void checkForReboot(TopicFaults topic, long clockAgeMs) {
         if (clockAgeMs > node.getLoop().getHostUptimeMs()) {
-            topic.vanishedMs = Math.max(topic.vanishedMs, pauses.getRunningTimeMs() - clockAgeMs);
+            continueSilence(topic, clockAgeMs);
         }
     }
 
@@ -358,10 +379,15 @@ public final class FaultDetector {
         return shortestMs;
     }
 
+    private long findFormerSilenceMs(TopicFaults topic) {
+        long runningMs = pauses.getRunningTimeMs();
+        long silenceMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
+        return Math.min(silenceMs, formerAddresses.findSilenceMs());
+    }
+
     private long findObservedSilenceMs(TopicFaults topic) {
         long runningMs = pauses.getRunningTimeMs();
-        long shortestMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
-        shortestMs = Math.min(shortestMs, formerAddresses.findSilenceMs());
+        long shortestMs = findFormerSilenceMs(topic);
         for (Map.Entry<String, PeerPresence> peer : peersById.entrySet()) {
             if (peer.getValue().isSilent(runningMs) && !leadsAvailableShard(peer.getKey(), runningMs)) {
                 shortestMs = Math.min(shortestMs, peer.getValue().getSilenceMs(runningMs));

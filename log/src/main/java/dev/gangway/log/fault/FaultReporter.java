@@ -5,6 +5,7 @@ import static dev.gangway.log.fault.FaultDetector.NO_SILENCE;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
+import dev.gangway.protocol.log.LogEvent;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -50,8 +51,24 @@ public final class FaultReporter {
             boolean restarted = detector.getStartTimeMs() > lastEntryMs;
             addIf(pendingFaults, Fault.RECONNECT, restarted);
             detector.checkForReboot(topic, clockAgeMs);
+            if (restarted) {
+                continueStoredSilence(clockAgeMs);
+            }
             // A restarted node does not know which producers the topic had.
             wasIrregular = restarted || topic.getIrregularForMs(lastEntryMs) > 0;
+        }
+    }
+
+    /** The processes that observed the silence in the shard's last report may all have ended. */
+    private void continueStoredSilence(long clockAgeMs) {
+        LogEvent event = leader.getStore().findLastEvent(LogEvent.Kind.FAULTS);
+        if (event == null) {
+            return;
+        }
+        FaultReport report = FaultReport.decodeReport(event.value());
+        if (report.ongoing().contains(Fault.SILENT_NODE)) {
+            long eventAgeMs = clockAgeMs + leader.getStore().getState().getClockMs() - event.timeMs();
+            detector.continueSilence(topic, eventAgeMs + report.silenceMs());
         }
     }
 

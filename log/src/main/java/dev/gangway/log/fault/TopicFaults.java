@@ -16,6 +16,9 @@ final class TopicFaults {
     /** The running time at which a node fell silent, by the peer that reports it. A restarted node has only these. */
     final Map<String, Long> silenceStartsByReporterMs = new HashMap<>();
 
+    /** The same for former processes and addresses. Such a silence continues if its reporter ends. */
+    final Map<String, Long> formerSilenceStartsByReporterMs = new HashMap<>();
+
     /** The running time at which a node last led a shard of the topic, by its id. */
     final Map<String, Long> leadingTimesMs = new HashMap<>();
 
@@ -35,6 +38,10 @@ final class TopicFaults {
 
     void recordFault(Fault fault, long nowMs) {
         lastTimesMs.put(fault, nowMs);
+    }
+
+    void recordVanishing(long runningMs) {
+        vanishedMs = Math.max(vanishedMs, runningMs);
     }
 
     /** Returns false if an earlier refusal stands for this one. */

@@ -4,12 +4,14 @@ import dev.gangway.log.storage.Entries;
 import dev.gangway.log.storage.EntryType;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.log.storage.ShardLog;
+import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.runtime.Environment;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,6 +270,16 @@ public final class ShardStore {
 
     public ShardIndex getIndex() {
         return index;
+    }
+
+    /** The last retained event of {@code kind}, committed or not. */
+    public @Nullable LogEvent findLastEvent(LogEvent.Kind kind) {
+        return Stream.concat(
+                        index.findEvents(Long.MIN_VALUE, Long.MAX_VALUE).stream(),
+                        uncommittedEffects.stream().flatMap(effect -> effect.events().stream()))
+                .filter(event -> event.kind() == kind)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
     }
 
     public StoredBatchReader getReader() {

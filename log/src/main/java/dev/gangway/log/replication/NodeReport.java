@@ -22,8 +22,9 @@ public record NodeReport(
      *
      * @param irregularForMs for how much longer the topic counts as having an irregular producer
      * @param silenceMs the shortest silence of a node that the sender has observed, or {@link Long#MAX_VALUE}
+     * @param formerSilenceMs the same for former processes and addresses alone, which the receiver may be unable to observe
      */
-    public record WrittenTopic(int topicId, long irregularForMs, long silenceMs) {}
+    public record WrittenTopic(int topicId, long irregularForMs, long silenceMs, long formerSilenceMs) {}
 
     /**
      * A node has refused a batch, because it lacks space or else because it is not the serving leader.

@@ -35,6 +35,10 @@ final class FaultHolds {
     private static final Set<Fault> FAULTS_WITH_ERRORS =
             Set.of(Fault.LEADER_CHANGE, Fault.REFUSAL, Fault.NO_SPACE, Fault.RECONNECT);
 
+    /** The faults after which clients send what they had queued during an earlier delay only with their retries. */
+    private static final Set<Fault> INTERRUPTING_FAULTS =
+            Set.of(Fault.LEADER_CHANGE, Fault.NO_SPACE, Fault.RECONNECT, Fault.SILENT_NODE);
+
     private final JobSpec.Source source;
     private final List<Hold> holds = new ArrayList<>();
     private long lastReportMs = Watermarks.MIN;
@@ -110,7 +114,10 @@ final class FaultHolds {
             // A producer that is waiting to retry may send its backlog to the silent node.
             boolean prolongs = hold.fault == Fault.SILENT_NODE
                     && (legacy ? cause.fault == Fault.RECONNECT : FAULTS_WITH_ERRORS.contains(cause.fault));
-            if ((cause.ongoing && explains) || prolongs) {
+            boolean interrupts = !legacy
+                    && (cause.fault == Fault.DELAY || cause.fault == Fault.UNAVAILABLE)
+                    && INTERRUPTING_FAULTS.contains(hold.fault);
+            if ((cause.ongoing && explains) || prolongs || interrupts) {
                 hold.startMs = Math.min(hold.startMs, cause.startMs);
                 hold.irregularProducers |= cause.irregularProducers;
             }

@@ -151,6 +151,16 @@ class FaultHoldTest extends PartitionDriver {
         assertHeldAt(legacy ? silenceStartMs : startMs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"DELAY, LEADER_CHANGE", "DELAY, RECONNECT", "DELAY, NO_SPACE", "UNAVAILABLE, SILENT_NODE"})
+    void faultDuringTheWaitAfterADelayHoldsFromThatDelay(Fault delay, Fault fault) {
+        reportPastFaults(100, delay);
+        advanceTime(50);
+        reportPastFaults(10, fault);
+        advanceTime(2_000);
+        assertHeldAt(startMs);
+    }
+
     @Test
     void coldStartLastsWhileItsProducersFirstBatchesArriveBehind() {
         flags = 0;
