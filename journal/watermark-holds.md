@@ -154,3 +154,22 @@ On a host at a load average of about 80, the first records of 200 cold Java clie
 Only a longer wait before the adoption would help, and a paused VM's producers are refused for that long.
 
 **Still over their targets:** the fleet's stall after a 5 s pause is 8.0 to 10.4 s, probably because each refusal of an old batch starts `retry_timeout` again. One kill with librdkafka stalled for 3.8 s.
+
+## Late records in the simulation, after those changes
+
+An older seed takes another path on a newer commit, so each was repeated at its own commit with single changes applied.
+
+| seed | cause | outcome |
+|---|---|---|
+| 2986 at `b6bc64c6` | a node lost power during the wait after a leader change | passes with the rule from seed 32799 |
+| 3366 at `b6bc64c6` | a relocated node restarted and forgot its previous address | passes with the rule from seed 34423 |
+| 2361 at `b6bc64c6` | all hosts lost power, one never returned, and the only process that knew its address was killed | passes with the check for a reboot. But the silence was still kept only in memory: see below |
+| 9287 at `b86f6eaa` | a sticky producer first sent to a destroyed node after 18 s, and timed out after 48 s, beyond `failover_timeout` (45 s) | the exception for silent nodes. The check accepts only records that waited behind such a timeout, in the same producer and partition |
+| 122119 at `5f064d7c` | a slow commit left a record in the client's queue, and the cluster lost power. The restart held only from the last entry | a fault after which clients retry takes over the start of a `delay` or `unavailable` hold. A refusal does not: it has its batch's age, and would prolong the stall after a kill |
+
+**A silence that no node can observe again**, that of a former process or address, ended when its observers restarted. A rolling restart within 30 s of a power loss would have made the waiting records late.
+Now a node continues such a silence when its reporter ends, and a restarted leader continues the silence in its shard's last stored report. That report does not say which node was silent, so a restart
+of all nodes while one is paused now holds until `failover_timeout`.
+
+Two other seeds had a wrong model. In 44482, an update of a chained job waited for its writer's failed fill, and the operator did not add memory while a command was pending. In 122934, a schema update
+restarted a fill whose input retention (2 s) had deleted meanwhile. The job reported the gap, and the check now requires every row from the reported time on.

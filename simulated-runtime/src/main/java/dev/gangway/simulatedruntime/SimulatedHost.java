@@ -21,6 +21,7 @@ public final class SimulatedHost {
     private @Nullable Consumer<Throwable> crashListener;
     private boolean poweredOn = true;
     private long bootTimeNs;
+    private long powerLossTimeNs;
     private long clockOffsetMs;
 
     /** The main method of a process. It runs again on every restart, and must keep no state between runs. */
@@ -39,6 +40,11 @@ public final class SimulatedHost {
 
     long getUptimeMs() {
         return TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - bootTimeNs);
+    }
+
+    /** For how long the host has had no power; 0 if it has power. */
+    public long getDowntimeMs() {
+        return poweredOn ? 0 : TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - powerLossTimeNs);
     }
 
     public String getName() {
@@ -86,6 +92,7 @@ public final class SimulatedHost {
 
     /** Peers observe only silence until the host is started again. Unsynced writes are dropped, torn or kept. */
     public void cutPower() {
+        powerLossTimeNs = poweredOn ? events.getTimeNs() : powerLossTimeNs;
         poweredOn = false;
         killProcess();
         disk.losePageCache();

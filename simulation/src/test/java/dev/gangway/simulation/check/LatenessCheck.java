@@ -9,6 +9,7 @@ import dev.gangway.verifier.lateness.LateRecordClassifier;
 import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.lateness.SendRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,12 +33,19 @@ public final class LatenessCheck {
         List<Send> lateSends = sendRecord.sends().stream()
                 .filter(send -> lateLocations.contains(new Location(send.partition(), send.offset())))
                 .toList();
-        List<LateCause> causes = new LateRecordClassifier(
+        List<LateCause> causes = new ArrayList<>(new LateRecordClassifier(
                         sendRecord,
                         outages,
                         job.source().maxOutOfOrdernessMs(),
                         job.source().failoverTimeoutMs())
-                .classifySends(lateSends);
+                .classifySends(lateSends));
+        // An outage in the list would excuse every producer, also those that sent nothing to the silent host.
+        for (int index = 0; index < causes.size(); index++) {
+            if (history.hasWaitedForSilentHost(
+                    lateSends.get(index), job.source().failoverTimeoutMs())) {
+                causes.set(index, LateCause.SILENT_NODE);
+            }
+        }
         int index = causes.indexOf(LateCause.UNEXPLAINED);
         require(
                 index < 0,

@@ -51,7 +51,7 @@ public final class OutputCheck {
         checkOutput(status, visibility, null);
     }
 
-    /** {@code gapEndMs} is null unless a stage was removed whose input may no longer have been available afterwards. */
+    /** {@code gapEndMs} is null unless a stage was removed, or its fill restarted, and its input may have been deleted by then. */
     public void checkOutput(JobStatus status, VisibilityCheck visibility, @Nullable Long gapEndMs) {
         checkRecount();
         if (run.submitted().source().mode() != JobSpec.Mode.BACKFILL) {

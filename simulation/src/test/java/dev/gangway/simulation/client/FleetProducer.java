@@ -146,18 +146,20 @@ public final class FleetProducer implements SimulatedProducer {
             Activity activity = event.activity();
             long firstMs = activity.firstAcknowledgementsMs()
                     .computeIfAbsent(partition, unused -> simulator.getCurrentTimeMs());
-            history.addFleetSend(new Send(
-                    partition,
-                    offset++,
-                    producerIndex,
-                    "",
-                    false,
-                    event.eventTimeMs(),
-                    event.readyTimeMs(),
-                    appendTimeMs,
-                    activity.idleSinceMs(),
-                    activity.activeSinceMs(),
-                    event.readyTimeMs() <= firstMs));
+            history.addFleetSend(
+                    new Send(
+                            partition,
+                            offset++,
+                            producerIndex,
+                            "",
+                            false,
+                            event.eventTimeMs(),
+                            event.readyTimeMs(),
+                            appendTimeMs,
+                            activity.idleSinceMs(),
+                            activity.activeSinceMs(),
+                            event.readyTimeMs() <= firstMs),
+                    writers.get(partition).getLastSilence());
         }
     }
 

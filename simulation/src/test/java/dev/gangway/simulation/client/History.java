@@ -2,17 +2,20 @@ package dev.gangway.simulation.client;
 
 import static dev.gangway.simulation.Invariants.require;
 
+import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.lateness.Send;
 import dev.gangway.verifier.lateness.SendRecord;
 import dev.gangway.verifier.recount.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Every record that a client has had acknowledged or has read. An offset never gets a second, different record. */
 public final class History {
@@ -20,6 +23,7 @@ public final class History {
     private final Set<Location> onTimeLocations = new HashSet<>();
 
     private final List<Send> fleetSends = new ArrayList<>();
+    private final Map<Send, Outage> silencesBySend = new HashMap<>();
     private int fleetProducerCount;
 
     private record Location(String topic, int partition, long offset) {}
@@ -54,8 +58,18 @@ public final class History {
         fleetProducerCount++;
     }
 
-    void addFleetSend(Send send) {
+    /** {@code lastSilence} is the last one that the producer has waited for in the record's partition. */
+    void addFleetSend(Send send, @Nullable Outage lastSilence) {
         fleetSends.add(send);
+        if (lastSilence != null && send.readyTimeMs() <= lastSilence.endMs()) {
+            silencesBySend.put(send, lastSilence);
+        }
+    }
+
+    /** Whether {@code send} waited for a host that had by then been without power for over {@code durationMs}. */
+    public boolean hasWaitedForSilentHost(Send send, long durationMs) {
+        Outage silence = silencesBySend.get(send);
+        return silence != null && silence.endMs() - silence.startMs() > durationMs;
     }
 
     /** Every acknowledged record of the fleet producers, which write to the live topic. */

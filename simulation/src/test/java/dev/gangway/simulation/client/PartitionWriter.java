@@ -7,6 +7,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.simulatedruntime.Simulator;
 import dev.gangway.simulation.cluster.Endpoint;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.verifier.lateness.Outage;
 import dev.gangway.verifier.recount.LogRecord;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -38,6 +39,7 @@ public final class PartitionWriter {
     private final List<Batch> unacknowledgedBatches = new ArrayList<>();
     private String leaderId;
     private @Nullable Endpoint<PartitionService> lastEndpoint;
+    private @Nullable Outage lastSilence;
     private int nextSequence;
     private int sentCount;
     /** Responses to requests from before the last retry are ignored, as on a closed connection. */
@@ -75,6 +77,12 @@ public final class PartitionWriter {
 
     int getUnacknowledgedCount() {
         return unacknowledgedBatches.size();
+    }
+
+    /** From the power loss of the last host on which a request timed out, until the retry of that request. */
+    @Nullable
+    Outage getLastSilence() {
+        return lastSilence;
     }
 
     private void sendBatches() {
@@ -136,7 +144,13 @@ public final class PartitionWriter {
         retryCount++;
         sentCount = 0;
         backingOff = true;
-        simulator.scheduleAction(computeBackoff(consecutiveFailureCount++), () -> {
+        Duration backoff = computeBackoff(consecutiveFailureCount++);
+        long downtimeMs = lastEndpoint.process().getHost().getDowntimeMs();
+        if (response.isEmpty() && downtimeMs > 0) {
+            long nowMs = simulator.getCurrentTimeMs();
+            lastSilence = new Outage(Outage.Kind.SILENCE, nowMs - downtimeMs, nowMs + backoff.toMillis());
+        }
+        simulator.scheduleAction(backoff, () -> {
             backingOff = false;
             leaderId = cluster.getShard(topic, partition).leader();
             sendBatches();

@@ -38,6 +38,7 @@ public final class OperatorActions {
     private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
     private final Set<String> jobsWithRemovedWindow = new HashSet<>();
+    private final Set<String> jobsEditedWithAddedWindow = new HashSet<>();
 
     /** By job name, without the added stage. */
     private final Map<String, JobSpec> editedFiles = new HashMap<>();
@@ -69,6 +70,9 @@ public final class OperatorActions {
         scheduledUpdateCount++;
         cluster.getSimulator().scheduleAction(delay, () -> {
             scheduledUpdateCount--;
+            if (jobsWithAddedWindow.contains(name)) {
+                jobsEditedWithAddedWindow.add(name);
+            }
             JobSpec file = editedFiles.compute(name, (unused, old) -> edit.apply(old));
             updateJob(file, file.parallelism());
         });
@@ -85,6 +89,11 @@ public final class OperatorActions {
     /** Whether an update has asked to remove the stage that an earlier one added. */
     public boolean hasRemovedWindow(JobSpec job) {
         return jobsWithRemovedWindow.contains(job.name());
+    }
+
+    /** Whether an update has changed the job's rules after one that added a stage. */
+    public boolean hasEditedAfterAddingWindow(JobSpec job) {
+        return jobsEditedWithAddedWindow.contains(job.name());
     }
 
     public void createTopic(String name, long retentionMs) {
@@ -161,6 +170,10 @@ public final class OperatorActions {
                             (service, requestId) ->
                                     service.abandonReplicas(new AdminRequest.ChangeNode(requestId, host.getName()))));
         }
+        // An update of a job that reads the output of the failed one waits for its writer.
+        if (status.jobs().stream().anyMatch(OperatorActions::hasFailed)) {
+            cluster.raiseMemoryLimit();
+        }
         if (!session.isIdle()) {
             return;
         }
@@ -170,17 +183,17 @@ public final class OperatorActions {
             }
         }
         for (JobStatus job : status.jobs()) {
-            boolean failed = job.state() == JobState.FAILED || job.reason().contains("the added stages have failed");
-            if (failed) {
-                cluster.raiseMemoryLimit();
-            }
-            if (failed || job.state() == JobState.SUSPENDED) {
+            if (hasFailed(job) || job.state() == JobState.SUSPENDED) {
                 resumeJob(job.name());
             }
             if (isTooLarge(job, status)) {
                 shrinkJobs();
             }
         }
+    }
+
+    private static boolean hasFailed(JobStatus job) {
+        return job.state() == JobState.FAILED || job.reason().contains("the added stages have failed");
     }
 
     /** Whether an update, or a job that took its slots, keeps a stopped job from running on the complete cluster. */
