@@ -173,3 +173,7 @@ of all nodes while one is paused now holds until `failover_timeout`.
 
 Two other seeds had a wrong model. In 44482, an update of a chained job waited for its writer's failed fill, and the operator did not add memory while a command was pending. In 122934, a schema update
 restarted a fill whose input retention (2 s) had deleted meanwhile. The job reported the gap, and the check now requires every row from the reported time on.
+
+**A killed leader whose host then lost power** never counted as silent (seed 109806). With the coordinators cut off it stayed the leader for 4 s, and retries waited 30 s for its host.
+It now counts once its host has left a connection attempt unanswered for 300 ms, but only while it leads an input shard. Otherwise every orderly shutdown of a host would hold for `failover_timeout`.
+In seed 103698 the model was wrong: a client missed the close of its connection, because the host lost power 8 ms later.

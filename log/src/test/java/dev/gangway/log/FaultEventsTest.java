@@ -109,6 +109,30 @@ class FaultEventsTest {
         assertThat(isFailingOver()).isFalse();
     }
 
+    /** The paused coordinator appoints no successor. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log1", "log2"})
+    void powerLossAfterAKillIsASilenceOnlyWhileTheNodeIsALeader(String nodeId) {
+        cluster.getHost("coordinator").pauseProcess();
+        cluster.getHost(nodeId).killProcess();
+        pollReports(700);
+        cluster.getHost(nodeId).cutPower();
+
+        assertThat(collectFaults(pollReports(3_000)).contains(SILENT_NODE)).isEqualTo(nodeId.equals("log1"));
+    }
+
+    @Test
+    void killedLeaderThatIsSlowToStartIsNotSilent() {
+        cluster.getHost("coordinator").pauseProcess();
+        cluster.getHost("log1").killProcess();
+        pollReports(700);
+        cluster.getHost("log1").restartProcess();
+        cluster.runForMs(1);
+        cluster.getHost("log1").pauseProcess();
+
+        assertThat(collectFaults(pollReports(4_000))).doesNotContain(SILENT_NODE);
+    }
+
     private boolean isFailingOver() {
         return cluster.<Boolean>awaitResult(result -> cluster.callService(
                 "log0", service -> result.accept(service.isFailingOver(FakeCoordinator.INPUT_TOPIC))));

@@ -286,6 +286,19 @@ public final class FaultDetector {
         peer.recordEnd(pauses.getRunningTimeMs());
     }
 
+    /**
+     * The peer's host neither accepts nor refuses a connection. If its process ended before, that matters only while the
+     * topology sends retrying clients to it. So the shutdown of a host that leads nothing is no fault.
+     */
+    public void recordConnectTimeout(String peerId) {
+        PeerPresence peer = peersById.get(peerId);
+        if (peer != null
+                && peer.hasEnded()
+                && shardsById.values().stream().anyMatch(shard -> shard.leader.equals(peerId))) {
+            peer.beginSilence(pauses.getRunningTimeMs());
+        }
+    }
+
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
     private void recordVanishing(PeerPresence peer) {
         long runningMs = pauses.getRunningTimeMs();

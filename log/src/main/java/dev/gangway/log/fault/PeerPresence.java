@@ -63,6 +63,12 @@ final class PeerPresence {
         return ended && nowMs - endTimeMs <= durationMs;
     }
 
+    /** The host of the ended process no longer refuses connections. Its silence begins at {@code nowMs}. */
+    void beginSilence(long nowMs) {
+        ended = false;
+        lastAnswerMs = nowMs;
+    }
+
     boolean hasEnded() {
         return ended;
     }

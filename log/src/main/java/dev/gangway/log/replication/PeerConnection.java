@@ -95,6 +95,11 @@ final class PeerConnection implements Connection.Listener {
         return node.getElapsedMs(lastMessageNs);
     }
 
+    /** For how long the peer's host has neither accepted nor refused the current connection, or 0. */
+    long getConnectingMs() {
+        return connection == null || established ? 0 : node.getElapsedMs(connectNs);
+    }
+
     /** The next {@link #maintainConnection} connects again. */
     void closeConnection() {
         if (connection != null) {

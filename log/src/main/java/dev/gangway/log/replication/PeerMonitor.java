@@ -7,15 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pings every other log node on each tick, and keeps its newest status. */
 public final class PeerMonitor {
     private static final long UNREACHABLE_MS = 500;
+    private static final long CONNECT_TIMEOUT_MS = 300;
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;
     private final BiConsumer<String, Boolean> endListener;
+    private final Consumer<String> connectTimeoutListener;
     private final Map<String, Peer> peers = new TreeMap<>();
 
     private final class Peer implements PeerConnection.Listener {
@@ -52,9 +55,17 @@ public final class PeerMonitor {
         }
     }
 
-    /** {@code listener} receives each answer with the id of its sender, and {@code endListener} each peer whose process has ended, with whether a refused connection showed that. */
+    /**
+     * @param listener receives each answer with the id of its sender
+     * @param endListener receives each peer whose process has ended, with whether a refused connection showed that
+     * @param connectTimeoutListener receives, on each tick, each peer whose host neither accepts nor refuses a connection
+     */
     public PeerMonitor(
-            LocalNode node, BiConsumer<String, PeerMessage.Pong> listener, BiConsumer<String, Boolean> endListener) {
+            LocalNode node,
+            BiConsumer<String, PeerMessage.Pong> listener,
+            BiConsumer<String, Boolean> endListener,
+            Consumer<String> connectTimeoutListener) {
+        this.connectTimeoutListener = connectTimeoutListener;
         this.endListener = endListener;
         this.node = node;
         this.listener = listener;
@@ -87,6 +98,9 @@ public final class PeerMonitor {
 
     private void sendPing(Peer peer) {
         peer.connection.maintainConnection();
+        if (peer.connection.getConnectingMs() > CONNECT_TIMEOUT_MS) {
+            connectTimeoutListener.accept(peer.id);
+        }
         peer.connection.sendMessage(new PeerMessage.Ping(node.getNanoTime(), null));
     }
 

@@ -32,7 +32,8 @@ record NodeServices(
                     clock.addReport(peerId, pong.pingSentNs(), pong.clock());
                     faults.addReport(peerId, pong.pingSentNs(), pong.report());
                 },
-                faults::recordPeerEnd);
+                faults::recordPeerEnd,
+                faults::recordConnectTimeout);
         return new NodeServices(node, clock, faults, new DiskBudget(disk, diskLimitBytes), peers, new Semaphore(1));
     }
 
