@@ -12,6 +12,7 @@ import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.protocol.registry.SchemaPrefix;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,6 +126,35 @@ class SchemaRegistryTest {
 
         assertEachEventCountedOnce();
         assertThat(base.getJob("job").reason()).isEmpty();
+    }
+
+    /** The job returns from the log nodes' copy of the metadata, but the schemas of its topics do not. */
+    @Test
+    void outputSchemaIsRegisteredAfterTheCoordinatorsHaveLostIt() {
+        ConsensusGroup.Backup backup = base.cluster.getConsensus().takeBackup();
+        registry.setReachable(false);
+        var request = new AdminRequest.SubmitJob(
+                "submission", createJob(VERSION_1, CountingFixture.createWindow("card", "cards")));
+        base.cluster
+                .chooseAdminEndpoint()
+                .sendRequest(
+                        1_000,
+                        (service, reply) -> {
+                            var unused = service.submitJob(request);
+                        },
+                        response -> {});
+        base.runForSeconds(3);
+        base.cluster.getConsensus().restoreBackup(backup);
+        restartNodes();
+        base.waitUntil(status -> status.waitingFor() != null);
+        base.runForSeconds(3);
+        base.callAdmin((service, requestId) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(requestId)));
+
+        registry.setReachable(true);
+        base.runForSeconds(3);
+        sendEvent(VERSION_1);
+        fixture.stopSending("job");
+        assertEachEventCountedOnce();
     }
 
     @Test

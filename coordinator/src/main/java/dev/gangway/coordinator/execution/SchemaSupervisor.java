@@ -11,6 +11,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
@@ -178,7 +179,12 @@ public final class SchemaSupervisor {
                 || !activeRequests.add(request)) {
             return;
         }
-        String schema = requireNonNull(requireNonNull(topic.schema()).schema());
+        // The topic lacks its schema if the coordinators have continued from old metadata.
+        JobDefinition definition =
+                job.definition().findStage(stage.stageId()) != null ? job.definition() : job.findRunningDefinition();
+        String schema =
+                requireNonNull(OutputSchemas.buildCountSchema(definition.spec(), definition.findWindow(stage.stageId()))
+                        .schema());
         awaitAnswer(
                 request,
                 service.registerSchema(
