@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -23,7 +24,13 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         var unused =
                 response.thenAccept(result -> simulator.scheduleAction(RESPONSE_DELAY, () -> callback.accept(result)));
         loop.executeTask(() -> request.accept(service, result -> response.complete(Optional.of(result))));
-        watchRequest(response, simulator.getCurrentTimeMs() + timeoutMs);
+        // A later power loss cannot take back a close or a refusal.
+        boolean refused = isReset();
+        boolean connected = process.isRunning();
+        watchRequest(
+                response,
+                () -> refused || (connected ? wasClosed() : isReset()),
+                simulator.getCurrentTimeMs() + timeoutMs);
     }
 
     /** Whether the process has ended, and its host has reset the clients' connections. */
@@ -36,12 +43,12 @@ public record Endpoint<S>(Simulator simulator, SimulatedProcess process, EventLo
         return isReset() || process.hasClosedConnections();
     }
 
-    private <T> void watchRequest(CompletableFuture<Optional<T>> response, long deadlineMs) {
+    private <T> void watchRequest(CompletableFuture<Optional<T>> response, BooleanSupplier hasFailed, long deadlineMs) {
         simulator.scheduleAction(CHECK_INTERVAL, () -> {
-            if (isReset() || simulator.getCurrentTimeMs() >= deadlineMs) {
+            if (hasFailed.getAsBoolean() || simulator.getCurrentTimeMs() >= deadlineMs) {
                 response.complete(Optional.empty());
             } else if (!response.isDone()) {
-                watchRequest(response, deadlineMs);
+                watchRequest(response, hasFailed, deadlineMs);
             }
         });
     }

@@ -44,6 +44,7 @@ final class DataLossFaults {
     private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(10);
 
     private final SimulatedCluster cluster;
+    private final ForeignNodes foreignNodes;
     private final Simulator simulator;
     private final RandomGenerator random;
     private final Map<String, NavigableMap<String, byte[]>> intactFilesByNodeId = new TreeMap<>();
@@ -55,7 +56,8 @@ final class DataLossFaults {
     private @Nullable String rollbackWait;
 
     /** From now on every wait for lost data needs a fault that explains it. */
-    DataLossFaults(SimulatedCluster cluster) {
+    DataLossFaults(SimulatedCluster cluster, ForeignNodes foreignNodes) {
+        this.foreignNodes = foreignNodes;
         this.cluster = cluster;
         simulator = cluster.getSimulator();
         random = simulator.getRandom();
@@ -197,7 +199,9 @@ final class DataLossFaults {
                     shard,
                     damagedIds);
             require(shard.detail() != null, "%s does not say why it waits", shard);
-            if (returnedShardIds.add(shard.id())) {
+            // Files that return to a foreign disk would leave with it.
+            if (damagedIds.stream().map(simulator::getHost).noneMatch(foreignNodes::hasForeignDisk)
+                    && returnedShardIds.add(shard.id())) {
                 LOG.info("The intact files return for {}", shard);
                 damagedIds.forEach(nodeId -> returnFiles(nodeId, shard));
             }

@@ -52,7 +52,7 @@ public final class FaultSchedule {
         random = simulator.getRandom();
         foreignNodes = new ForeignNodes(simulator);
         damage = new DiskDamage(cluster, foreignNodes);
-        dataLoss = new DataLossFaults(cluster);
+        dataLoss = new DataLossFaults(cluster, foreignNodes);
         wrongClockHost = chooseElement(
                 random,
                 cluster.getLogNodes().size() >= 3 && choosePercent(random, 70)
