@@ -177,3 +177,6 @@ restarted a fill whose input retention (2 s) had deleted meanwhile. The job repo
 **A killed leader whose host then lost power** never counted as silent (seed 109806). With the coordinators cut off it stayed the leader for 4 s, and retries waited 30 s for its host.
 It now counts once its host has left a connection attempt unanswered for 300 ms, but only while it leads an input shard. Otherwise every orderly shutdown of a host would hold for `failover_timeout`.
 In seed 103698 the model was wrong: a client missed the close of its connection, because the host lost power 8 ms later.
+
+**Open, with no wrong row.** In seed 132641 at `b48400b5`, `node abandon` is refused without end: it needs the end offsets of a surviving replica, whose repair of a damaged last entry waits for the abandoned node.
+In seed 102815 at `6d13b991`, the jobs need all 20 slots, and one copy stays at parallelism 2 of 3, probably because the other job's tasks are on that copy's workers.
