@@ -51,8 +51,38 @@ One log node led only job shards, and was stopped for 100 ms of every second in 
 
 **The same traffic without the engine** was not measured. A program with blocking sockets and a thread for each had a P50 of 248 ms for both rounds, ten times the engine's, so it measured itself.
 
-## Open
+## Threads of a log node
 
-- Overload: with 1.6M events/s into one loop, the card rows trail by 46 s instead of 24 s. By reading, a lagging key group gets little work while input waits, and then reads its changelog back. The slow end of a backlog on 150 hosts may have the same cause.
-- A backlog of a consumer, such as the recount's, still delays live rows. See [backlog-reads.md](backlog-reads.md).
-- A log node is excluded after 1.5 s at 25 ms. In one run, that caused five departures of leaders and four returns, and most of the seconds above 400 ms. See [leader-changes.md](leader-changes.md).
+Three runs of 70 s followed each other on the same hosts. Within each, the other variants alternated every 4 s.
+
+| variant | log cores | median of each second's P99 |
+|---|---|---|
+| four I/O threads | 25.8 | 194 |
+| **one** | 22.5 | 180 |
+| none | 20.0 | not comparable: four changes of leader stalled it for 3 s each |
+| the process pinned to 3 of 8 cores | | 189 against 188, and 175 against 195. Rejected |
+| a flush interval of at most 16 ms | | 215 against 188, and 182 against 195. Rejected |
+
+**The measurement was part of the load.** Each of three latency processes also read the whole input for the floor. A run with three such readers had a median of 232, and the runs above, on other hosts, had one. Hence `--no-input-floor`.
+
+## What remains
+
+With [rarer changes of leader](leader-changes.md), one run had none in its first 160 s, and its seconds were between 150 and 230 but for one. The next run on the same hosts, which by then had more steal, had a median of 216 and a P99 of 302
+with no restart and two exclusions. So the tail now follows the hosts. Its cause within such a run was not traced.
+
+A recount after the load works where one beside it did not. The disks hold 380 s, and 14 shares on the worker hosts took 7 minutes.
+
+## Backlogs
+
+All workers were paused, with full state. The first drain, of 30M events, restarted the job because a log node "blocked" it for 3 s, and was not finished after 23 s. The second, of 56M, had no exclusion and took 16 s.
+The third, of 60M, took 39 s. In it and the first, log nodes were excluded one after another, and their leaders gathered on the others. **Open:** under saturation a delay probably measures queueing, so
+the limit of 200 ms for a backlog is too low. A higher one was not tried. An earlier run of release 0.3.0, with three fifths of the state and on other hosts, drained 30M in 9 s.
+
+## The coordinator under many registrations
+
+A node leaves a coordinator that is silent for 1 s, and registers again. That can keep a slow coordinator slow.
+
+| run | what happened | change |
+|---|---|---|
+| failover to a coordinator that had started 10 s earlier | most nodes timed out three or four times. One log node's connection closed without its `Reconnecting` message, so its shards moved, and all rows stalled for 3.7 s | for 2.5 s after a failover, a closed connection means "awaited" |
+| 500 workers on 34 hosts, coordinators of 2 cores | the coordinator's host was saturated, over half of it outside the JVM. All 500 workers registered again every second for a minute, and no row appeared for 34 s. Once that ended and the backlog was drained, each second's P99 was 230 to 310 | the timeout doubles, up to about 3.4 s, while one coordinator stays silent |
