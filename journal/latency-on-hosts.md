@@ -86,3 +86,5 @@ A node leaves a coordinator that is silent for 1 s, and registers again. That ca
 |---|---|---|
 | failover to a coordinator that had started 10 s earlier | most nodes timed out three or four times. One log node's connection closed without its `Reconnecting` message, so its shards moved, and all rows stalled for 3.7 s | for 2.5 s after a failover, a closed connection means "awaited" |
 | 500 workers on 34 hosts, coordinators of 2 cores | the coordinator's host was saturated, over half of it outside the JVM. All 500 workers registered again every second for a minute, and no row appeared for 34 s. Once that ended and the backlog was drained, each second's P99 was 230 to 310 | the timeout doubles, up to about 3.4 s, while one coordinator stays silent |
+
+After that change, 500 workers on 150 other hosts had their first rows within 2 s of the load, and none left the coordinator once the job ran. That is one run, with no control on the same hosts.
