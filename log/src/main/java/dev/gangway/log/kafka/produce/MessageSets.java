@@ -25,6 +25,14 @@ final class MessageSets {
      */
     static ByteBuf convertMessages(ByteBuf messageSet, BatchValidator validator) {
         BatchValidator.validateSize(messageSet);
+        try {
+            return buildBatch(messageSet, validator);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+            throw Errors.CORRUPT_MESSAGE.exception("a message has an invalid length or codec");
+        }
+    }
+
+    private static ByteBuf buildBatch(ByteBuf messageSet, BatchValidator validator) {
         List<AbstractLegacyRecordBatch> messages = readMessages(messageSet.nioBuffer());
         try (MemoryRecordsBuilder batch = MemoryRecords.builder(
                 ByteBuffer.allocate(messageSet.readableBytes()),
@@ -46,8 +54,6 @@ final class MessageSets {
                 }
             }
             return Unpooled.wrappedBuffer(batch.build().buffer());
-        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-            throw Errors.CORRUPT_MESSAGE.exception("a message has an invalid length or codec");
         }
     }
 
@@ -66,18 +72,14 @@ final class MessageSets {
     private static List<AbstractLegacyRecordBatch> readMessages(ByteBuffer buffer) {
         List<AbstractLegacyRecordBatch> messages = new ArrayList<>();
         int byteCount = 0;
-        try {
-            for (RecordBatch entry : MemoryRecords.readableRecords(buffer).batches()) {
-                entry.ensureValid();
-                if (!(entry instanceof AbstractLegacyRecordBatch message)
-                        || message.compressionType() == CompressionType.ZSTD) {
-                    throw Errors.CORRUPT_MESSAGE.exception("magic=2 and zstd require Produce version 3 or later");
-                }
-                messages.add(message);
-                byteCount += message.sizeInBytes();
+        for (RecordBatch entry : MemoryRecords.readableRecords(buffer).batches()) {
+            entry.ensureValid();
+            if (!(entry instanceof AbstractLegacyRecordBatch message)
+                    || message.compressionType() == CompressionType.ZSTD) {
+                throw Errors.CORRUPT_MESSAGE.exception("magic=2 and zstd require Produce version 3 or later");
             }
-        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-            throw Errors.CORRUPT_MESSAGE.exception("a message has an invalid length or codec");
+            messages.add(message);
+            byteCount += message.sizeInBytes();
         }
         if (messages.isEmpty() || byteCount != buffer.remaining()) {
             throw Errors.CORRUPT_MESSAGE.exception("the message set is empty, or ends within a message");
