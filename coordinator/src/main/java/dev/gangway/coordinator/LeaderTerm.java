@@ -57,6 +57,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
     private final SwitchSupervisor switches;
     private final TopologyPublisher publisher;
     private final ShardLeaderSupervisor leaderSupervisor;
+    private final PositionRecorder positions;
     private final KafkaRequestHandler kafkaRequests;
     private final LeaderAdminService adminService;
     private long publishedVersion;
@@ -82,7 +83,8 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         leaderSupervisor = new ShardLeaderSupervisor(clock, store, membership);
         new ReplicaPlanner(clock, store, membership, config.replicaRebuildDelayMs()).start();
         new ReplicaMover(store, membership).start(clock);
-        new PositionRecorder(store, membership).start(clock);
+        positions = new PositionRecorder(store);
+        positions.start(clock);
         kafkaRequests = new KafkaRequestHandler(clock, store);
         CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
         adminService = new LeaderAdminService(clock, store, membership, executor, scheduler, movePlanner, coordinators);
@@ -133,6 +135,9 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
 
     @Override
     public void onRegistration(Session session) {
+        if (session instanceof LogSession) {
+            positions.recordPositions();
+        }
         registry.recordRegistration(session);
         publisher.publishTopology(session);
         if (session instanceof WorkerSession worker) {
@@ -154,6 +159,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 executor.handleWorkerMessage(worker, message);
             }
         } else if (message instanceof NodeMessage.LogHeartbeat) {
+            positions.handleHeartbeat((LogSession) session);
             switches.advanceSwitches();
         } else {
             kafkaRequests.handleMessage((LogSession) session, message);

@@ -13,8 +13,10 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.log.LogResponse;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -149,6 +151,24 @@ class DamageTest {
         getDisk("log2").restoreSnapshot(intactDisk);
         cluster.getHost("log2").restartProcess();
         assertRepaired(155);
+    }
+
+    /** A deposed leader's uncommitted segment starts at an entry of the elected leader's segment, or inside one. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void fillsGapThatContainsTheFileOfADeposedLeadersSegment(int offsetInEntry) {
+        produceBatches(150);
+        String path = listLogFiles("log2").get(3);
+        byte[] content = getDisk("log2").readFile(path);
+        long base = Long.parseLong(path.split("/")[2]);
+        long staleBase = base + ByteBuffer.wrap(content).getInt() + offsetInEntry;
+        cluster.getHost("log2").killProcess();
+        getDisk("log2").deletePath(path.replace("/log", "/index"));
+        getDisk("log2").writeFile(path, Arrays.copyOf(content, (int) (staleBase - base)));
+        getDisk("log2").writeFile("shards/1/%020d/log".formatted(staleBase), new byte[100]);
+        cluster.getHost("log2").restartProcess();
+
+        assertRepaired(150);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.ShardStatus;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
@@ -21,9 +22,11 @@ import dev.gangway.simulation.client.ModelProducer;
 import dev.gangway.simulation.client.PartitionWriter;
 import dev.gangway.simulation.client.ProducerSettings;
 import dev.gangway.simulation.cluster.SimulatedCluster;
+import dev.gangway.testsupport.KnownIssue;
 import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,6 +204,85 @@ class ShardLossTest {
         }
         fixture.awaitReplication();
         fixture.produceRecords(TOPIC, 1, new History());
+    }
+
+    /** The damaged replica reports no end while it waits for the entry that only the lost node had. */
+    @ParameterizedTest(name = "damagedIndex={0}")
+    @ValueSource(ints = {0, 1, 2})
+    void abandonsNodeForWhichADamagedReplicaWaits(int damagedIndex) {
+        SimulatedHost damaged = fixture.getLogNode(damagedIndex);
+        SimulatedHost lagging = fixture.getLogNode((damagedIndex + 1) % 3);
+        fixture.submitJob(JOB);
+        fixture.produceRecords(TOPIC, 1);
+        lagging.killProcess();
+        fixture.produceRecords(TOPIC, 2, new History());
+        fixture.awaitJobProgress();
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        String path = damaged.getDisk().listFiles().stream()
+                .filter(file -> file.startsWith("shards/" + shardId + "/") && file.endsWith("/log"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        damaged.getDisk().corruptFile(path, damaged.getDisk().readFile(path).length / 2);
+        damaged.restartProcess();
+        lagging.restartProcess();
+        fixture.waitUntil(
+                status -> String.valueOf(status.shards().get(0).detail()).contains("is damaged; waiting for"));
+        fixture.runForSeconds(3);
+        String lostId = "log-" + (damagedIndex + 2) % 3;
+
+        fixture.callAdmin((service, id) -> service.abandonReplicas(new AdminRequest.ChangeNode(id, lostId)));
+
+        assertThat(fixture.getStatus().lastDataLoss().losses())
+                .anyMatch(loss -> loss.contains("bytes at the end of shard 1"));
+        fixture.waitUntil(status -> status.shards().stream().allMatch(ShardStatus::available));
+        History refill = new History();
+        fixture.produceRecords(TOPIC, 4, refill);
+        fixture.runForSeconds(1);
+        fixture.awaitJobProgress();
+        assertEveryRecordIsProcessed(refill);
+    }
+
+    /** The coordinators' next periodic record of positions would come too late. */
+    @ParameterizedTest(name = "delayMs={0}")
+    @ValueSource(ints = {0, 100, 200, 300, 400})
+    void lossOfEntriesThatAHeartbeatHasReportedIsDetected(int delayMs) {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.simulator.runFor(Duration.ofMillis(1_000 + delayMs));
+        List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
+        appendEvents(fixture.simulator.getCurrentTimeMs(), 1);
+        fixture.simulator.runFor(Duration.ofMillis(120));
+
+        loseEntriesOnAllReplicas(oldDisks);
+
+        assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION);
+    }
+
+    /** No node that survives can tell this from a crash before the append. */
+    @Test
+    void lossOfEntriesThatNoHeartbeatHasReportedIsDetected() throws Exception {
+        fixture.produceRecords(TOPIC, 1);
+        fixture.runForSeconds(1);
+        List<SimulatedDisk.Snapshot> oldDisks = takeSnapshots();
+        SimulatedNetwork network = fixture.simulator.getNetwork();
+        cluster.getLogNodes().forEach(log -> cluster.getCoordinators().forEach(peer -> network.cutOneWay(log, peer)));
+        appendEvents(fixture.simulator.getCurrentTimeMs(), 1);
+
+        loseEntriesOnAllReplicas(oldDisks);
+
+        KnownIssue.expectFailure(
+                "F11",
+                "but was: NONE",
+                () -> assertThat(fixture.getStatus().shards().get(0).waitsFor()).isEqualTo(Wait.RECORDED_POSITION));
+    }
+
+    private void loseEntriesOnAllReplicas(List<SimulatedDisk.Snapshot> oldDisks) {
+        cluster.getLogNodes().forEach(SimulatedHost::cutPower);
+        fixture.simulator.getNetwork().healAllLinks();
+        for (int index = 0; index < 3; index++) {
+            fixture.getLogNode(index).getDisk().restoreSnapshot(oldDisks.get(index));
+            fixture.getLogNode(index).restartProcess();
+        }
+        fixture.runForSeconds(5);
     }
 
     /** No worker keeps its state in memory, and the changelogs lack the ids and counts of the last second. */

@@ -9,6 +9,8 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
+import dev.gangway.protocol.cluster.ShardInfo;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,17 @@ final class DataLossOperations {
             throw new AdminException(
                     Kind.CONFLICT,
                     "nothing waits for lost data. If a shard waits for a log node that will not return, use `node abandon`");
+        }
+    }
+
+    /** Adds those of {@code abandonedShards} whose loss cannot be known before they are committed. */
+    void abandonUnloadedShards(Transaction transaction, List<ShardInfo> abandonedShards) {
+        ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);
+        for (ShardInfo shard : abandonedShards) {
+            if (recovery.hasUnloadedReplica(shard)) {
+                transaction.addChange(new Change.PutShard(shard));
+                recovery.restartReaders(shard);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.admin;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
@@ -254,8 +255,16 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<NodeStatus> abandonReplicas(AdminRequest.ChangeNode request) {
+        requireNodeId(request);
+        requests.proposeFirstStep(
+                AdminEndpoint.ABANDON_REPLICAS,
+                request,
+                transaction -> dataLossOperations.abandonUnloadedShards(
+                        transaction, nodeOperations.planAbandonment(transaction.getMetadata(), request.nodeId())));
         return changeNode(AdminEndpoint.ABANDON_REPLICAS, request, transaction -> {
-            nodeOperations.abandonReplicas(transaction, request.nodeId());
+            nodeOperations
+                    .planAbandonment(transaction.getMetadata(), request.nodeId())
+                    .forEach(shard -> transaction.addChange(new Change.PutShard(shard)));
             dataLossOperations.acceptAbandonedReplicas(transaction, request.nodeId());
         });
     }
@@ -271,11 +280,15 @@ public final class LeaderAdminService implements AdminService {
 
     private CompletableFuture<NodeStatus> changeNode(
             AdminEndpoint command, AdminRequest.ChangeNode request, Consumer<Transaction> decision) {
+        requireNodeId(request);
+        return requests.executeRequest(
+                command, request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
+    }
+
+    private static void requireNodeId(AdminRequest.ChangeNode request) {
         if (request.nodeId() == null) {
             throw new AdminException(Kind.INVALID, "node_id is missing");
         }
-        return requests.executeRequest(
-                command, request, decision, () -> Optional.of(clusterReader.describeNode(request.nodeId())));
     }
 
     /** A job that has committed was submitted successfully, whatever has happened to it since. */

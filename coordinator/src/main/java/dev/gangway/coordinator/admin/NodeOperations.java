@@ -48,8 +48,8 @@ final class NodeOperations {
         }
     }
 
-    void abandonReplicas(Transaction transaction, String nodeId) {
-        Metadata metadata = transaction.getMetadata();
+    /** Returns the shards that change if {@code nodeId} is abandoned, as they are afterwards. */
+    List<ShardInfo> planAbandonment(Metadata metadata, String nodeId) {
         if (metadata.findLogNode(nodeId) == null) {
             throw new AdminException(Kind.NOT_FOUND, "log node " + nodeId + " does not exist");
         }
@@ -59,7 +59,8 @@ final class NodeOperations {
         if (membership.isAwaited(nodeId)) {
             throw new AdminException(Kind.UNAVAILABLE, "log node " + nodeId + " may still register");
         }
-        for (ShardInfo shard : List.copyOf(metadata.getShards())) {
+        List<ShardInfo> changedShards = new ArrayList<>();
+        for (ShardInfo shard : metadata.getShards()) {
             if (!shard.replicas().contains(nodeId) || shard.abandonedReplicas().contains(nodeId)) {
                 continue;
             }
@@ -69,8 +70,9 @@ final class NodeOperations {
                 throw new AdminException(
                         Kind.CONFLICT, "log node " + nodeId + " has the last replica of shard " + shard.id());
             }
-            transaction.addChange(new Change.PutShard(ShardChanges.setAbandonedReplicas(shard, abandoned)));
+            changedShards.add(ShardChanges.setAbandonedReplicas(shard, abandoned));
         }
+        return changedShards;
     }
 
     private static void requireSpareNodes(Metadata metadata, String nodeId) {

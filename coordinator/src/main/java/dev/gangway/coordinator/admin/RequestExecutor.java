@@ -62,6 +62,16 @@ final class RequestExecutor {
         return awaitRequest(record, result);
     }
 
+    /**
+     * Proposes changes without which {@code request} cannot be decided. It stays unrecorded, so the client repeats it
+     * while {@link #executeRequest} answers {@code UNAVAILABLE}.
+     */
+    void proposeFirstStep(AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision) {
+        if (!RequestDigests.checkRetry(store.getProposed(), acceptRequest(command, request))) {
+            store.proposeChanges(buildTrial(decision).getChanges());
+        }
+    }
+
     /** As {@link #executeRequest}, but an admission waits until it is known which idle workers are alive. */
     <T> CompletableFuture<T> executeSubmission(
             AdminRequest.SubmitJob request,

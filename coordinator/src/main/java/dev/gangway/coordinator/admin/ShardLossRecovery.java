@@ -22,6 +22,7 @@ import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.RecoveryReport;
 import dev.gangway.protocol.cluster.RecoveryReport.Wait;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -31,6 +32,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -72,15 +74,50 @@ final class ShardLossRecovery {
             if (shard.abandonedReplicas().contains(nodeId)
                     && health.getRecoveryReport(shard).waitsFor() != Wait.NONE
                     && !health.isServing(shard)
-                    && listRemainingReplicas(shard).stream().allMatch(id -> health.findReport(shard, id) != null)
+                    && listRemainingReplicas(shard).stream().allMatch(id -> canLoad(shard, id))
                     && listMissingBytes(shard).stream()
                                     .filter(bytes -> bytes <= 0)
                                     .count()
                             < shard.countMajority()) {
+                if (shard.kind() != TopicKind.CHANGELOG) {
+                    listRemainingReplicas(shard).forEach(id -> readEnd(shard, id));
+                }
                 acceptLoss(shard);
             }
         }
         rebuildLostState();
+    }
+
+    private boolean canLoad(ShardInfo shard, String nodeId) {
+        ShardReport report = health.findReport(shard, nodeId);
+        return report != null && report.state() != ShardReport.State.FAILED;
+    }
+
+    /**
+     * Whether a remaining replica answers, but has not loaded its files. The shard's loss is then unknown, and the
+     * replica may be waiting for an entry of the abandoned node.
+     */
+    boolean hasUnloadedReplica(ShardInfo shard) {
+        return shard.kind() != TopicKind.CHANGELOG
+                && health.getRecoveryReport(shard).waitsFor() != Wait.NONE
+                && !health.isServing(shard)
+                && listRemainingReplicas(shard).stream()
+                        .anyMatch(id -> health.findReport(shard, id) != null
+                                && findReplicaEnd(shard, id).isEmpty());
+    }
+
+    /** The shard may continue without a known loss, although a job's workers have read beyond its end. */
+    void restartReaders(ShardInfo shard) {
+        for (Job job : List.copyOf(metadata.getJobs())) {
+            if (!job.state().hasEnded()
+                    && metadata.getTopic(job.definition().inputTopicId())
+                            .info()
+                            .shardIds()
+                            .contains(shard.id())) {
+                JobTransitions.restartWithoutState(
+                        transaction, job, "a replica of input shard " + shard.id() + " was abandoned");
+            }
+        }
     }
 
     DataLossReport createReport(long timeMs) {
@@ -174,14 +211,15 @@ final class ShardLossRecovery {
     }
 
     private InputEnd readEnd(ShardInfo shard, String nodeId) {
+        return findReplicaEnd(shard, nodeId)
+                .orElseThrow(() -> new AdminException(
+                        Kind.UNAVAILABLE, "log node " + nodeId + " has not reported the end of shard " + shard.id()));
+    }
+
+    private Optional<InputEnd> findReplicaEnd(ShardInfo shard, String nodeId) {
         LogSession session = membership.findLiveLogNode(nodeId);
         return (session == null ? List.<InputEnd>of() : session.getHeartbeat().inputEnds())
-                .stream()
-                        .filter(end -> end.shardId() == shard.id())
-                        .findFirst()
-                        .orElseThrow(() -> new AdminException(
-                                Kind.UNAVAILABLE,
-                                "log node " + nodeId + " has not reported the end of shard " + shard.id()));
+                .stream().filter(end -> end.shardId() == shard.id()).findFirst();
     }
 
     /** How far each remaining replica that answers is behind the recorded position. */

@@ -1,16 +1,20 @@
 package dev.gangway.coordinator.shard;
 
 import dev.gangway.coordinator.clock.LeaderClock;
-import dev.gangway.coordinator.membership.Membership;
+import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.RecordedPosition;
 import dev.gangway.protocol.cluster.ShardInfo;
+import dev.gangway.protocol.cluster.ShardReport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /**
  * Records how far each shard has committed, so that replicas that have all lost data cannot elect a leader. It reads
@@ -21,32 +25,45 @@ public final class PositionRecorder {
     private static final long INTERVAL_MS = 500;
 
     private final MetadataStore store;
-    private final ShardHealth health;
 
-    public PositionRecorder(MetadataStore store, Membership membership) {
+    /** By shard id, since the last command. A report counts also if its node has been lost since. */
+    private final Map<Integer, LogPosition> reportedPositions = new HashMap<>();
+
+    public PositionRecorder(MetadataStore store) {
         this.store = store;
-        health = new ShardHealth(membership);
     }
 
     public void start(LeaderClock clock) {
-        clock.schedulePeriodicTask(INTERVAL_MS, this::recordPositions);
+        clock.schedulePeriodicTask(INTERVAL_MS, () -> {
+            if (!store.isBacklogged()) {
+                recordPositions();
+            }
+        });
     }
 
-    private void recordPositions() {
+    public void handleHeartbeat(LogSession session) {
+        for (ShardReport report : session.getHeartbeat().shards()) {
+            ShardInfo shard = store.getProposed().findShard(report.shardId());
+            if (shard != null && shard.replicas().contains(session.getNodeId())) {
+                reportedPositions.merge(
+                        shard.id(), report.recovery().committed(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+            }
+        }
+    }
+
+    /** Must precede the appointment of a node that has restarted, so that its election knows every reported position. */
+    public void recordPositions() {
         Metadata metadata = store.getProposed();
         List<RecordedPosition> advanced = new ArrayList<>();
         for (ShardInfo shard : metadata.getShards()) {
             RecordedPosition recorded = metadata.getLossRecords().getShardPosition(shard.id());
-            shard.replicas().stream()
-                    .map(nodeId -> health.findReport(shard, nodeId))
-                    .filter(Objects::nonNull)
-                    .map(report -> report.recovery().committed())
-                    .max(Comparator.naturalOrder())
-                    .filter(position -> position.compareTo(recorded.position()) > 0)
-                    .ifPresent(position ->
-                            advanced.add(new RecordedPosition(shard.id(), position, recorded.lossAcceptedEpoch())));
+            LogPosition reported = reportedPositions.getOrDefault(shard.id(), LogPosition.NONE);
+            if (reported.compareTo(recorded.position()) > 0) {
+                advanced.add(new RecordedPosition(shard.id(), reported, recorded.lossAcceptedEpoch()));
+            }
         }
-        if (!advanced.isEmpty() && !store.isBacklogged()) {
+        reportedPositions.clear();
+        if (!advanced.isEmpty()) {
             store.proposeChanges(List.of(new Change.PutShardPositions(advanced)));
         }
     }

@@ -31,7 +31,7 @@ final class GapRepair implements SegmentRepair.Listener {
     private final Set<String> listedPeerIds = new HashSet<>();
     private final Set<String> silentVoters = new TreeSet<>();
     private final NavigableSet<Long> pendingBases = new TreeSet<>();
-    private final NavigableSet<Long> attemptedBases = new TreeSet<>();
+    private final Set<Long> attemptedBases = new HashSet<>();
     private final long limit;
     private @Nullable SegmentRepair repair;
     private boolean repairedAny;
@@ -81,11 +81,10 @@ final class GapRepair implements SegmentRepair.Listener {
         while (!pendingBases.isEmpty() && store.isTailCommitted()) {
             long base = pendingBases.last();
             pendingBases.remove(base);
-            Long nextBase = attemptedBases.higher(base);
             attemptedBases.add(base);
-            long end = Math.min(store.getLog().findGapEnd(base), nextBase == null ? Long.MAX_VALUE : nextBase);
+            long end = store.getLog().findGapEnd(base);
             if (end > Math.max(base, store.getState().getLogStart().dataPosition())) {
-                repair = new SegmentRepair(files, store, peers, base, end, this);
+                repair = new SegmentRepair(files, store, peers, base, end, attemptedBases::contains, this);
                 repair.start();
                 return;
             }

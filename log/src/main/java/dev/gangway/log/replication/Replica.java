@@ -400,7 +400,8 @@ public final class Replica implements ShardLog.Listener {
     }
 
     private @Nullable RecoveryWait findRecoveryWait() {
-        RecoveryWait electionWait = leader == null ? null : leader.findRecoveryWait(REPORTED_STALL_MS);
+        // A recovering leader reports its wait at once, since the operator's consent applies only to a waiting shard.
+        RecoveryWait electionWait = leader == null ? null : leader.findRecoveryWait(healthy ? REPORTED_STALL_MS : 0);
         if (electionWait != null) {
             return electionWait;
         }

@@ -8,6 +8,7 @@ import dev.gangway.log.storage.ShardFiles;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class SegmentRepair {
     private final ShardFiles files;
     private final ShardStore store;
     private final PeerReader peers;
+    private final LongPredicate isListedBase;
     private final Listener listener;
     private final long base;
     private final boolean inGap;
@@ -54,9 +56,21 @@ final class SegmentRepair {
      */
     record Failure(long position, long end, List<String> silentVoters) {}
 
-    /** The segment ends at {@code limit}, or earlier if another one starts there. */
-    SegmentRepair(ShardFiles files, ShardStore store, PeerReader peers, long base, long limit, Listener listener) {
-
+    /**
+     * The segment ends at {@code limit}, or earlier if another one starts there.
+     *
+     * @param isListedBase whether some replica has a file that starts at a position. It may be from a deposed leader, so
+     *     it ends this segment only if the entry at that position is lost
+     */
+    SegmentRepair(
+            ShardFiles files,
+            ShardStore store,
+            PeerReader peers,
+            long base,
+            long limit,
+            LongPredicate isListedBase,
+            Listener listener) {
+        this.isListedBase = isListedBase;
         this.files = files;
         this.store = store;
         this.peers = peers;
@@ -107,11 +121,15 @@ final class SegmentRepair {
     /** After {@code readFailed}, the local file may still have the entry. */
     private void fetchEntries(long position, boolean readFailed) {
         peers.fetchEntries(position, end, this::isOwnEntry, entries -> {
-            if (!entries.isReadable()) {
-                finishRepair(new Failure(position, end, peers.findSilentVoters(readFailed)));
-            } else if (position > base && Entries.getType(entries.slice()) == EntryType.SEGMENT_START) {
+            boolean startsSegment = entries.isReadable()
+                    ? Entries.getType(entries.slice()) == EntryType.SEGMENT_START
+                    : isListedBase.test(position)
+                            && peers.findSilentVoters(readFailed).isEmpty();
+            if (position > base && startsSegment) {
                 end = position;
                 completeSegment();
+            } else if (!entries.isReadable()) {
+                finishRepair(new Failure(position, end, peers.findSilentVoters(readFailed)));
             } else {
                 if (!inGap) {
                     LOGGER.warn("Repairing {} at position={} from a peer", files, position);
@@ -139,7 +157,13 @@ final class SegmentRepair {
     }
 
     private void completeSegment() {
-        if (!needsIndex) {
+        Long staleBase = files.getSegmentSizes().higherKey(base);
+        if (closed) {
+            return;
+        } else if (inGap && staleBase != null && staleBase < end) {
+            // Its file would hide the rest of this segment from peers and from the next load.
+            files.deleteSegment(staleBase, this::completeSegment);
+        } else if (!needsIndex) {
             finishRepair(null);
         } else if (!inGap) {
             store.writeIndex(rebuilder, () -> finishRepair(null));
