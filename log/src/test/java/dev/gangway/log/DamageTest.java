@@ -160,7 +160,7 @@ class DamageTest {
         produceBatches(150);
         String path = listLogFiles("log2").get(3);
         byte[] content = getDisk("log2").readFile(path);
-        long base = Long.parseLong(path.split("/")[2]);
+        long base = Long.parseLong(path.split("/", -1)[2]);
         long staleBase = base + ByteBuffer.wrap(content).getInt() + offsetInEntry;
         cluster.getHost("log2").killProcess();
         getDisk("log2").deletePath(path.replace("/log", "/index"));
