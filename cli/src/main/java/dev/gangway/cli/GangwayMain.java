@@ -56,7 +56,9 @@ public final class GangwayMain {
 
     public static void main(String[] arguments) {
         NativeLibraries.selectDirectory();
-        System.exit(createCommandLine(arguments).setOut(new StandardOutput()).execute(arguments));
+        StandardOutput stdout = new StandardOutput();
+        System.exit(
+                stdout.finishCommand(createCommandLine(arguments).setOut(stdout).execute(arguments)));
     }
 
     /** Registers only the command that {@code arguments} name, since reflecting on all of them is slow. */

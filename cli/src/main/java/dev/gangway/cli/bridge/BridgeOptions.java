@@ -2,6 +2,8 @@ package dev.gangway.cli.bridge;
 
 import dev.gangway.cli.cluster.ClusterTarget;
 import dev.gangway.cli.command.CommandException;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,6 +19,7 @@ final class BridgeOptions {
     private static final int GANGWAY_REQUEST_TIMEOUT_MS = 3_000;
 
     private static final int GANGWAY_API_TIMEOUT_MS = 10_000;
+    private static final long COORDINATOR_RETRY_DELAY_MS = 1_000;
 
     enum StartPosition {
         EARLIEST,
@@ -59,11 +62,26 @@ final class BridgeOptions {
         return new Endpoint("Kafka", topic, config);
     }
 
-    Endpoint openGangway(String topic) throws IOException {
-        Map<String, Object> config = cluster.createKafkaConfig(cluster.createClient());
+    Endpoint openGangway(String topic) throws IOException, InterruptedException {
+        Map<String, Object> config = waitForGangwayConfig();
         config.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, GANGWAY_REQUEST_TIMEOUT_MS);
         config.put(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, GANGWAY_REQUEST_TIMEOUT_MS);
         config.put(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, GANGWAY_API_TIMEOUT_MS);
         return new Endpoint("Gangway", topic, config);
+    }
+
+    /** Only a coordinator knows the bootstrap servers. */
+    private Map<String, Object> waitForGangwayConfig() throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return cluster.createKafkaConfig(cluster.createClient());
+            } catch (AdminException error) {
+                if (error.getError().kind() != AdminError.Kind.UNAVAILABLE) {
+                    throw error;
+                }
+                Sessions.printStatus("retrying: " + error.getMessage());
+                Thread.sleep(COORDINATOR_RETRY_DELAY_MS);
+            }
+        }
     }
 }

@@ -10,15 +10,20 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -91,9 +96,30 @@ final class Endpoint implements AutoCloseable {
 
     /** The end offsets include open transactions. */
     Map<TopicPartition, ListOffsetsResultInfo> fetchEndOffsets(TopicDescription description) {
+        return fetchOffsets(description, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    /** Where a consumer of committed records starts, with the leader epochs. */
+    Map<TopicPartition, OffsetAndMetadata> fetchPositions(TopicDescription description, OffsetSpec spec) {
+        Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+        fetchOffsets(description, spec, IsolationLevel.READ_COMMITTED)
+                .forEach((partition, found) ->
+                        positions.put(partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), "")));
+        return positions;
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> fetchOffsets(
+            TopicDescription description, OffsetSpec spec, IsolationLevel isolationLevel) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
-        listPartitions(description).forEach(partition -> specs.put(partition, OffsetSpec.latest()));
-        return waitForResult(admin.listOffsets(specs).all());
+        listPartitions(description).forEach(partition -> specs.put(partition, spec));
+        return waitForResult(
+                admin.listOffsets(specs, new ListOffsetsOptions(isolationLevel)).all());
+    }
+
+    Config describeConfig() {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return Objects.requireNonNull(
+                waitForResult(admin.describeConfigs(List.of(resource)).all()).get(resource));
     }
 
     static List<TopicPartition> listPartitions(TopicDescription description) {

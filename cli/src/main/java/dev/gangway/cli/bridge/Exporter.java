@@ -2,10 +2,13 @@ package dev.gangway.cli.bridge;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.gangway.cli.command.CommandException;
 import dev.gangway.protocol.log.ProgressHeader;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -13,8 +16,11 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -30,6 +36,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class Exporter {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
     private static final byte[] POSITION_KEY = "position".getBytes(US_ASCII);
+    private static final String MAX_AHEAD_CONFIG = TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG;
+    private static final String MAX_BEHIND_CONFIG = TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
     private static final Map<String, String> POSITION_TOPIC_CONFIG = Map.of(
             TopicConfig.CLEANUP_POLICY_CONFIG,
             TopicConfig.CLEANUP_POLICY_COMPACT,
@@ -42,13 +50,16 @@ final class Exporter {
         // Names both the transactional producer and the topic of its position.
         String exportId = "gangway-export." + source.getTopic() + "." + target.getTopic();
         TopicDescription sourceTopic = source.describeTopic();
-        TopicDescription targetTopic = target.createMissingTopic(
-                target.getTopic(),
-                sourceTopic.partitions().size(),
-                Map.of(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.CREATE_TIME.name));
+        TopicDescription targetTopic =
+                createMissingTarget(target, sourceTopic.partitions().size());
+        TargetRetention retention = new TargetRetention(target, options);
         target.createMissingTopic(exportId, 1, POSITION_TOPIC_CONFIG);
         List<TopicPartition> positionPartitions = List.of(new TopicPartition(exportId, 0));
-        KafkaProducer<byte[], byte[]> producer = createProducer(target, exportId);
+        Map<String, Object> config = createProducerConfig(target, exportId);
+        int batchBytes = Integer.parseInt(
+                String.valueOf(config.get(ProducerConfig.BATCH_SIZE_CONFIG)).strip());
+        KafkaProducer<byte[], byte[]> producer =
+                new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         try (SourceReader reader = new SourceReader(source, sourceTopic, options)) {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
@@ -57,16 +68,44 @@ final class Exporter {
                         .findPosition(0);
                 reader.seekPositions(partition -> stored);
             }
-            commitRecords(producer, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
+            commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
             Sessions.printStatus("copying " + source + " to " + target);
             while (true) {
                 ConsumerRecords<byte[], byte[]> records = reader.pollRecords(POLL_TIMEOUT);
                 if (!records.isEmpty()) {
-                    commitRecords(producer, records, targetTopic, exportId, reader.getPosition());
+                    records.forEach(retention::checkRecord);
+                    commitRecords(producer, batchBytes, records, targetTopic, exportId, reader.getPosition());
                 }
             }
+        } catch (KafkaException error) {
+            if (Sessions.hasCause(error, InvalidTimestampException.class)) {
+                throw CommandException.createFailure(Sessions.describeError(error) + "; raise " + MAX_AHEAD_CONFIG
+                        + " and " + MAX_BEHIND_CONFIG + " of " + target);
+            }
+            throw error;
         } finally {
             producer.close(Duration.ZERO);
+        }
+    }
+
+    /** The timestamp of a row is its event time or its window's end, which may be any distance from Kafka's clock. */
+    private static TopicDescription createMissingTarget(Endpoint target, int partitionCount) {
+        Map<String, String> config = new HashMap<>(Map.of(
+                TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
+                TimestampType.CREATE_TIME.name,
+                MAX_AHEAD_CONFIG,
+                Long.toString(Long.MAX_VALUE),
+                MAX_BEHIND_CONFIG,
+                Long.toString(Long.MAX_VALUE)));
+        try {
+            return target.createMissingTopic(target.getTopic(), partitionCount, config);
+        } catch (KafkaException error) {
+            if (!(error.getCause() instanceof InvalidConfigurationException)) {
+                throw error;
+            }
+            // Brokers before 3.6 know neither setting, and by default have no limit.
+            config.keySet().removeAll(Set.of(MAX_AHEAD_CONFIG, MAX_BEHIND_CONFIG));
+            return target.createMissingTopic(target.getTopic(), partitionCount, config);
         }
     }
 
@@ -74,6 +113,7 @@ final class Exporter {
     @SuppressWarnings("FutureReturnValueIgnored")
     private static void commitRecords(
             KafkaProducer<byte[], byte[]> producer,
+            int batchBytes,
             ConsumerRecords<byte[], byte[]> records,
             TopicDescription target,
             String exportId,
@@ -82,6 +122,11 @@ final class Exporter {
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.value() != null || record.headers().lastHeader(ProgressHeader.NAME) == null) {
                 producer.send(convertRecord(record, target));
+                if (record.serializedKeySize() + record.serializedValueSize() >= batchBytes) {
+                    // If a small record joined this batch and Kafka refused it, the producer would split it without
+                    // end.
+                    producer.flush();
+                }
             }
         }
         producer.send(new ProducerRecord<>(exportId, 0, POSITION_KEY, new byte[0], List.of(position.formatHeader())));
@@ -102,13 +147,13 @@ final class Exporter {
                 SourcePosition.copyHeaders(record));
     }
 
-    private static KafkaProducer<byte[], byte[]> createProducer(Endpoint target, String exportId) {
+    private static Map<String, Object> createProducerConfig(Endpoint target, String exportId) {
         Map<String, Object> config = target.copyConfig();
         config.putIfAbsent(ProducerConfig.BATCH_SIZE_CONFIG, 64 << 10);
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, exportId);
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
         config.put(ProducerConfig.ACKS_CONFIG, "all");
         config.put(ProducerConfig.PARTITIONER_IGNORE_KEYS_CONFIG, false);
-        return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+        return config;
     }
 }

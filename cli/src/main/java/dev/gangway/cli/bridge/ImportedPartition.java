@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.AbstractRecords;
@@ -20,6 +21,9 @@ final class ImportedPartition {
 
     /** Leaves space for the bridge's headers in a batch of 1 MiB. */
     private static final int MAX_RECORD_BYTES = 1_000_000;
+
+    /** The batch header and the length prefixes, which do not count as content. */
+    private static final int MAX_FRAMING_BYTES = 4_096;
 
     private final ArrayDeque<ConsumerRecord<byte[], byte[]>> pendingRecords = new ArrayDeque<>();
     private final SourcePosition position;
@@ -49,7 +53,8 @@ final class ImportedPartition {
                 break;
             }
             ConsumerRecord<byte[], byte[]> record = pendingRecords.remove();
-            position.nextOffsets().put(record.partition(), record.offset() + 1);
+            position.nextOffsets()
+                    .put(record.partition(), new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), ""));
             batch.add(converted);
         }
         if (!hasPendingRecords()) {
@@ -80,7 +85,7 @@ final class ImportedPartition {
                 record.key(),
                 record.value(),
                 SourcePosition.copyHeaders(record).toArray(Header[]::new));
-        if (estimateBytes(converted) <= MAX_RECORD_BYTES) {
+        if (estimateBytes(converted) <= MAX_RECORD_BYTES + MAX_FRAMING_BYTES) {
             return converted;
         }
         Sessions.printStatus("the record at partition=" + record.partition() + " offset=" + record.offset()

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.SimpleRecord;
@@ -50,7 +51,8 @@ final class Importer {
         this.appender = appender;
         int partitionCount = stored.endOffsets().size();
         for (int index = 0; index < partitionCount; index++) {
-            Map<Integer, Long> offsets = new TreeMap<>(reader.getPosition().nextOffsets());
+            Map<Integer, OffsetAndMetadata> offsets =
+                    new TreeMap<>(reader.getPosition().nextOffsets());
             int targetIndex = index;
             offsets.keySet().removeIf(sourceIndex -> sourceIndex % partitionCount != targetIndex);
             partitions.add(new ImportedPartition(

@@ -101,8 +101,13 @@ final class Sessions {
     }
 
     private static boolean isPermanent(Throwable error) {
-        return streamCauses(error)
-                .anyMatch(cause -> PERMANENT_ERRORS.stream().anyMatch(type -> type.isInstance(cause)));
+        // Kafka's clients report a failure of DNS as a ConfigException.
+        return PERMANENT_ERRORS.stream().anyMatch(type -> hasCause(error, type))
+                && !describeError(error).contains("No resolvable bootstrap urls");
+    }
+
+    static boolean hasCause(Throwable error, Class<? extends Throwable> type) {
+        return streamCauses(error).anyMatch(type::isInstance);
     }
 
     private static Stream<Throwable> streamCauses(Throwable error) {

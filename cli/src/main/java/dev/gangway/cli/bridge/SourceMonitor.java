@@ -1,15 +1,12 @@
 package dev.gangway.cli.bridge;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +17,7 @@ final class SourceMonitor implements AutoCloseable {
         boolean isReached(SourcePosition position) {
             return topicId.equals(position.topicId())
                     && endOffsets.entrySet().stream()
-                            .allMatch(end -> position.nextOffsets().getOrDefault(end.getKey(), 0L) >= end.getValue());
+                            .allMatch(end -> position.getOffset(end.getKey()) >= end.getValue());
         }
     }
 
@@ -31,7 +28,8 @@ final class SourceMonitor implements AutoCloseable {
     private final long maxIntervalMs;
     private final RetryHolds holds;
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-    private final Map<TopicPartition, Optional<Integer>> leaderEpochs = new HashMap<>();
+    private final LogEndReader logEnds;
+    private Map<Integer, Optional<Integer>> leaderEpochs = Map.of();
     private boolean failed;
     private long previousStartMs;
     private long previousOffsetSum;
@@ -41,6 +39,7 @@ final class SourceMonitor implements AutoCloseable {
         this.source = source;
         maxIntervalMs = maxInterval.toMillis();
         holds = new RetryHolds(retryTimeout.toMillis());
+        logEnds = new LogEndReader(source);
         scheduleProbe(0);
     }
 
@@ -75,14 +74,10 @@ final class SourceMonitor implements AutoCloseable {
         long startMs = getMonotonicTimeMs();
         try {
             TopicDescription topic = source.describeTopic();
-            Map<Integer, Long> endOffsets = new HashMap<>();
-            boolean afterFault = failed;
-            for (Map.Entry<TopicPartition, ListOffsetsResultInfo> end :
-                    source.fetchEndOffsets(topic).entrySet()) {
-                endOffsets.put(end.getKey().partition(), end.getValue().offset());
-                Optional<Integer> epoch = end.getValue().leaderEpoch();
-                afterFault |= !epoch.equals(leaderEpochs.put(end.getKey(), epoch));
-            }
+            LogEndReader.LogEnds ends = logEnds.readReplicatedEnds(topic);
+            Map<Integer, Long> endOffsets = ends.offsets();
+            boolean afterFault = failed || !ends.leaderEpochs().equals(leaderEpochs);
+            leaderEpochs = ends.leaderEpochs();
             failed = false;
             long progressMs = holds.observeProbe(dueMs, startMs, getMonotonicTimeMs(), afterFault);
             if (progressMs != RetryHolds.NO_PROGRESS) {
@@ -100,10 +95,12 @@ final class SourceMonitor implements AutoCloseable {
                 Sessions.printStatus("results wait for " + source + ": " + Sessions.describeError(error));
             }
             failed = true;
+            logEnds.close();
             return maxIntervalMs;
         }
     }
 
+    /** The process then exits, which closes the connections of {@link #logEnds}. */
     @Override
     public void close() {
         executor.shutdownNow();

@@ -8,17 +8,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 
 /**
  * How far a source topic has been copied. It is stored in the target, atomically with the copied records, as the header
- * {@value #HEADER}: the topic id, then {@code PARTITION:OFFSET} for each partition, separated by spaces.
+ * {@value #HEADER}: the topic id, then {@code PARTITION:OFFSET@EPOCH} for each partition, separated by spaces. The epoch, if there
+ * is one, is that of the leader that wrote the record before the offset. With it the source detects a truncation.
  */
-record SourcePosition(Uuid topicId, Map<Integer, Long> nextOffsets) {
+record SourcePosition(Uuid topicId, Map<Integer, OffsetAndMetadata> nextOffsets) {
     static final String HEADER = "gangway.position";
 
     /** {@code record} must have the header. */
@@ -27,9 +31,12 @@ record SourcePosition(Uuid topicId, Map<Integer, Long> nextOffsets) {
                 Objects.requireNonNullElse(record.headers().lastHeader(HEADER).value(), new byte[0]), US_ASCII);
         try {
             String[] fields = text.split("[ :]", -1);
-            Map<Integer, Long> nextOffsets = new TreeMap<>();
+            Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
             for (int index = 1; index < fields.length; index += 2) {
-                nextOffsets.put(Integer.valueOf(fields[index]), Long.valueOf(fields[index + 1]));
+                String[] parts = fields[index + 1].split("@", 2);
+                Optional<Integer> epoch = Stream.of(parts).skip(1).findFirst().map(Integer::valueOf);
+                nextOffsets.put(
+                        Integer.valueOf(fields[index]), new OffsetAndMetadata(Long.parseLong(parts[0]), epoch, ""));
             }
             return new SourcePosition(Uuid.fromString(fields[0]), nextOffsets);
         } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
@@ -38,10 +45,18 @@ record SourcePosition(Uuid topicId, Map<Integer, Long> nextOffsets) {
         }
     }
 
+    /** 0 for a partition that the position lacks. */
+    long getOffset(int partition) {
+        OffsetAndMetadata next = nextOffsets.get(partition);
+        return next == null ? 0 : next.offset();
+    }
+
     Header formatHeader() {
         StringBuilder text = new StringBuilder(topicId.toString());
-        nextOffsets.forEach((partition, offset) ->
-                text.append(' ').append(partition).append(':').append(offset));
+        nextOffsets.forEach((partition, next) -> {
+            text.append(' ').append(partition).append(':').append(next.offset());
+            next.leaderEpoch().ifPresent(epoch -> text.append('@').append(epoch));
+        });
         return new RecordHeader(HEADER, text.toString().getBytes(US_ASCII));
     }
 

@@ -5,14 +5,17 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -26,7 +29,7 @@ final class SourceReader implements AutoCloseable {
     private final TopicDescription topic;
     private final BridgeOptions options;
     private final KafkaConsumer<byte[], byte[]> consumer;
-    private final Map<Integer, Long> nextOffsets = new TreeMap<>();
+    private final Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
     private long lastCheckNs = System.nanoTime();
 
     SourceReader(Endpoint source, TopicDescription topic, BridgeOptions options) {
@@ -44,6 +47,8 @@ final class SourceReader implements AutoCloseable {
     void seekPositions(IntFunction<@Nullable SourcePosition> findPosition) {
         List<TopicPartition> partitions = Endpoint.listPartitions(topic);
         consumer.assign(partitions);
+        Map<TopicPartition, OffsetAndMetadata> earliestOffsets = source.fetchPositions(topic, OffsetSpec.earliest());
+        Map<TopicPartition, OffsetAndMetadata> latestOffsets = source.fetchPositions(topic, OffsetSpec.latest());
         for (TopicPartition partition : partitions) {
             SourcePosition stored = findPosition.apply(partition.partition());
             boolean sameTopic = stored != null && stored.topicId().equals(topic.topicId());
@@ -53,16 +58,15 @@ final class SourceReader implements AutoCloseable {
                         source + " has id=" + topic.topicId() + ", but the target holds a copy of a topic with id="
                                 + stored.topicId());
             }
-            Long offset = stored != null && sameTopic ? stored.nextOffsets().get(partition.partition()) : null;
-            if (offset != null) {
-                consumer.seek(partition, offset);
-            } else if (stored == null && options.startPosition == BridgeOptions.StartPosition.LATEST) {
-                consumer.seekToEnd(List.of(partition));
-            } else {
-                consumer.seekToBeginning(List.of(partition));
+            OffsetAndMetadata next =
+                    stored != null && sameTopic ? stored.nextOffsets().get(partition.partition()) : null;
+            if (next == null) {
+                boolean latest = stored == null && options.startPosition == BridgeOptions.StartPosition.LATEST;
+                next = latest ? latestOffsets.get(partition) : earliestOffsets.get(partition);
             }
+            nextOffsets.put(partition.partition(), Objects.requireNonNull(next));
+            consumer.seek(partition, next);
         }
-        partitions.forEach(partition -> nextOffsets.put(partition.partition(), consumer.position(partition)));
     }
 
     /** Ends the session if the topic has gained partitions or was created again. */
@@ -77,7 +81,7 @@ final class SourceReader implements AutoCloseable {
         }
         try {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
-            records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next.offset()));
+            records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next));
             return records;
         } catch (OffsetOutOfRangeException error) {
             Map<TopicPartition, Long> offsets = new HashMap<>(error.offsetOutOfRangePartitions());
@@ -102,7 +106,7 @@ final class SourceReader implements AutoCloseable {
                         + ", which now has the offsets from " + startOffset + " to " + endOffset);
         long nextOffset = Math.max(startOffset, Math.min(offset, endOffset));
         consumer.seek(partition, nextOffset);
-        nextOffsets.put(partition.partition(), nextOffset);
+        nextOffsets.put(partition.partition(), new OffsetAndMetadata(nextOffset));
     }
 
     /** The position after the polled records. Later polls change it. */

@@ -4,6 +4,8 @@ import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.tls.TlsFiles;
 import dev.gangway.cli.tls.TlsOptions;
 import dev.gangway.protocol.admin.AdminClient;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.Role;
 import java.io.IOException;
@@ -76,7 +78,8 @@ public final class ClusterTarget {
             ClusterDirectory cluster = ClusterDirectory.openExisting(directory);
             // The ports of a stopped cluster may belong to another cluster.
             if (!new NodeProcesses(cluster).hasCoordinator()) {
-                throw CommandException.createFailure(
+                throw new AdminException(
+                        AdminError.Kind.UNAVAILABLE,
                         "no coordinator is running; start the cluster with: gangway cluster start --dir " + directory);
             }
             return new ClusterLayout(cluster.readSettings()).listAdminAddresses();

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.LineNumberReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessMode;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
@@ -33,6 +36,13 @@ public final class TextInput {
             "\u00ff\u00fe\0\0", "UTF-32 text");
 
     private TextInput() {}
+
+    /** Opens a regular file or a pipe. */
+    public static InputStream openFile(Path file) throws IOException {
+        // The stream of Files.newInputStream cannot read a pipe, but its exceptions name the cause.
+        file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+        return new FileInputStream(file.toFile());
+    }
 
     /** Like {@link #openUtf8Stream}. A read throws {@link java.nio.charset.CharacterCodingException} for invalid text. */
     public static LineNumberReader openReader(InputStream stream, String name) throws IOException {

@@ -9,10 +9,8 @@ import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import java.io.EOFException;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,9 +69,7 @@ final class LocalJob {
         if (Files.isDirectory(file)) {
             throw new InputFileException(0, "expected a file; found a directory");
         }
-        // The stream of Files.newInputStream cannot read a pipe, but its exceptions name the cause.
-        file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
-        return new FileInputStream(file.toFile());
+        return TextInput.openFile(file);
     }
 
     private static InputStream openText(InputStream bytes, Path file) throws IOException {

@@ -70,10 +70,7 @@ final class TopicConsumer {
             consumer.assign(partitions);
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
             PrintWriter stdout = spec.commandLine().getOut();
-            while (printedCount < maxRecordCount
-                    && !stdout.checkError()
-                    && !System.out.checkError()
-                    && !hasReachedEnd(consumer, endOffsets)) {
+            while (printedCount < maxRecordCount && !stdout.checkError() && !hasReachedEnd(consumer, endOffsets)) {
                 consumer.poll(POLL_TIMEOUT).forEach(record -> printRecord(record, codec, stdout));
             }
             stdout.flush();

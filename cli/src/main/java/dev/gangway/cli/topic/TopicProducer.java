@@ -34,11 +34,11 @@ final class TopicProducer {
     /** Checks a regular file completely first, so that an invalid line appends nothing. */
     long produceFile(Path file) throws IOException {
         if (Files.isRegularFile(file)) {
-            try (InputStream input = Files.newInputStream(file)) {
+            try (InputStream input = TextInput.openFile(file)) {
                 readValues(input, value -> {});
             }
         }
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream input = TextInput.openFile(file)) {
             return produceStream(input);
         }
     }

@@ -8,15 +8,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 class ImportedPartitionTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
-    private static final SourcePosition POLLED = new SourcePosition(TOPIC_ID, Map.of(0, 20L, 1, 99L, 2, 7L));
+    private static final SourcePosition POLLED = createPosition(Map.of(0, 20L, 1, 99L, 2, 7L));
 
-    private final ImportedPartition partition =
-            new ImportedPartition(new SourcePosition(TOPIC_ID, new TreeMap<>(Map.of(0, 10L, 2, 5L))), 1000);
+    private final ImportedPartition partition = new ImportedPartition(createPosition(Map.of(0, 10L, 2, 5L)), 1000);
 
     @Test
     void onlyTheLastBatchOfAPollHasItsPositionAndProgress() {
@@ -30,6 +30,18 @@ class ImportedPartitionTest {
     void oversizedRecordLosesItsValueAndDoesNotCarryTheProgress() {
         partition.addRecord(new ConsumerRecord<>("source", 2, 5, null, new byte[2 << 20]));
         assertThat(describeNextBatch()).containsExactly("null []", "null [" + TOPIC_ID + " 0:20 2:7, 2000]");
+    }
+
+    @Test
+    void recordAtTheLimitKeepsItsValue() {
+        partition.addRecord(new ConsumerRecord<>("source", 2, 5, null, new byte[1_000_000]));
+        assertThat(describeNextBatch()).singleElement().asString().startsWith("1000000 ");
+    }
+
+    private static SourcePosition createPosition(Map<Integer, Long> offsets) {
+        Map<Integer, OffsetAndMetadata> nextOffsets = new TreeMap<>();
+        offsets.forEach((index, offset) -> nextOffsets.put(index, new OffsetAndMetadata(offset)));
+        return new SourcePosition(TOPIC_ID, nextOffsets);
     }
 
     private List<String> describeNextBatch() {

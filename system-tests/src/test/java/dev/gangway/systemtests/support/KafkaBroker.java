@@ -15,11 +15,13 @@ public final class KafkaBroker implements AutoCloseable {
     private final Path configFile;
     private final Path directory;
     private final KafkaClients clients;
+    private final int port;
     private Command process;
 
     /** Uses the three ports from {@code port} on. Returns before the broker is ready. */
     public KafkaBroker(Path directory, int port) throws IOException {
         this.directory = directory;
+        this.port = port;
         Path tlsDirectory = directory.resolve("tls");
         TestCertificates.createFiles(tlsDirectory, List.of());
         configFile = Files.writeString(directory.resolve("broker.properties"), """
@@ -54,8 +56,31 @@ public final class KafkaBroker implements AutoCloseable {
                                 tlsDirectory.resolve("ca.pem").toString(),
                         "sasl.mechanism", "PLAIN",
                         "sasl.jaas.config", LOGIN_MODULE + " username=\"test\" password=\"secret\";"));
-        runTool("kafka.tools.StorageTool", "format", "-t", "MkU3OEVBNTcwNTJENDM2Qg", "-c", configFile.toString());
+        formatStorage(configFile);
         startProcess();
+    }
+
+    private static void formatStorage(Path file) throws IOException {
+        runTool("kafka.tools.StorageTool", "format", "-t", "MkU3OEVBNTcwNTJENDM2Qg", "-c", file.toString());
+    }
+
+    /** Starts a broker with id 1 on the next two ports. The caller closes it. */
+    public Command startSecondBroker() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("second.properties"),
+                Files.readString(configFile) + """
+                process.roles=broker
+                node.id=1
+                log.dirs=%s/second-data
+                listeners=SASL_SSL://127.0.0.1:%d,INTERNAL://127.0.0.1:%d
+                """.formatted(directory, port + 3, port + 4));
+        formatStorage(file);
+        return startJava("kafka.Kafka", file.toString());
+    }
+
+    /** The file of the first records of partition 0. */
+    public Path getSegmentFile(String topic) {
+        return directory.resolve("data/" + topic + "-0/00000000000000000000.log");
     }
 
     /** Runs a main class of Apache Kafka, and returns its output. */

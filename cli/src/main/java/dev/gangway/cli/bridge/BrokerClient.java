@@ -1,0 +1,108 @@
+package dev.gangway.cli.bridge;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.LogContext;
+import org.apache.kafka.common.utils.Time;
+
+/** Sends requests that Kafka's public clients cannot. It never retries, and must be closed after an exception. */
+final class BrokerClient implements AutoCloseable {
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient client;
+    private final int timeoutMs;
+
+    BrokerClient(Endpoint endpoint) {
+        AdminClientConfig config = new AdminClientConfig(endpoint.copyConfig());
+        timeoutMs = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+        client = ClientUtils.createNetworkClient(
+                config,
+                "gangway-import",
+                metrics,
+                "import",
+                new LogContext(),
+                new ApiVersions(),
+                Time.SYSTEM,
+                /* maxInFlightRequestsPerConnection= */ 1,
+                timeoutMs,
+                new ManualMetadataUpdater(),
+                new DefaultHostResolver());
+    }
+
+    static Node findLeader(TopicDescription topic, int partition) {
+        Node leader = topic.partitions().get(partition).leader();
+        if (leader == null) {
+            throw Errors.LEADER_NOT_AVAILABLE.exception(
+                    "partition=" + partition + " of topic=" + topic.name() + " has no leader");
+        }
+        return leader;
+    }
+
+    int getTimeoutMs() {
+        return timeoutMs;
+    }
+
+    /** Sends all requests at once, and returns their responses in the order of arrival. */
+    <R extends AbstractResponse> List<R> sendRequests(
+            Map<Node, AbstractRequest.Builder<?>> requests, Class<R> responseType) {
+        requests.keySet().forEach(this::connectToNode);
+        requests.forEach(this::sendRequest);
+        List<R> responses = new ArrayList<>();
+        while (responses.size() < requests.size()) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new InterruptException("interrupted while waiting for " + requests.keySet());
+            }
+            for (ClientResponse response : client.poll(timeoutMs, Time.SYSTEM.milliseconds())) {
+                if (!responseType.isInstance(response.responseBody())) {
+                    throw new NetworkException(
+                            "the node with id=" + response.destination() + " has not answered",
+                            response.versionMismatch());
+                }
+                responses.add(responseType.cast(response.responseBody()));
+            }
+        }
+        return responses;
+    }
+
+    private void connectToNode(Node node) {
+        try {
+            if (!NetworkClientUtils.awaitReady(client, node, Time.SYSTEM, timeoutMs)) {
+                throw new TimeoutException("cannot connect to the node " + node);
+            }
+        } catch (IOException error) {
+            throw new NetworkException(error);
+        }
+    }
+
+    private void sendRequest(Node node, AbstractRequest.Builder<?> request) {
+        long nowMs = Time.SYSTEM.milliseconds();
+        if (!client.isReady(node, nowMs)) {
+            throw new NetworkException("the node " + node + " has closed the connection");
+        }
+        client.send(client.newClientRequest(node.idString(), request, nowMs, true), nowMs);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        metrics.close();
+    }
+}
