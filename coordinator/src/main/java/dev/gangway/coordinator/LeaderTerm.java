@@ -85,7 +85,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         new ReplicaMover(store, membership).start(clock);
         positions = new PositionRecorder(store);
         positions.start(clock);
-        kafkaRequests = new KafkaRequestHandler(clock, store);
+        kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom());
         CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
         adminService = new LeaderAdminService(clock, store, membership, executor, scheduler, movePlanner, coordinators);
         publishedVersion = store.getCommitted().getTopologyVersion();

@@ -40,11 +40,49 @@ class TopicCommandsTest {
     }
 
     private Reply sendRequest(LongFunction<NodeMessage> request) {
-        FakeLogNode node = cluster.logNodes.get("log-0");
+        return sendRequest("log-0", request);
+    }
+
+    private Reply sendRequest(String nodeId, LongFunction<NodeMessage> request) {
+        FakeLogNode node = cluster.logNodes.get(nodeId);
         long requestId = ++requestCount;
         node.sendMessage(request.apply(requestId));
         cluster.waitUntil(() -> node.findReply(requestId) != null, 1);
         return node.findReply(requestId);
+    }
+
+    /** A refusal of a topic change carries a number that covers every subject. */
+    private long fetchChangeNumber() {
+        return sendRequest(id -> new NodeMessage.DeleteTopic(id, 0, "")).changeNumber();
+    }
+
+    @Test
+    void refusesChangeThatWasSentBeforeAnotherNodeOrTheApiChangedItsSubject() {
+        createTopic("topic", 1, null);
+        int topicId = cluster.logNodes
+                .get("log-0")
+                .getAssignment()
+                .topology()
+                .topics()
+                .get(0)
+                .id();
+        long number = fetchChangeNumber();
+        LongFunction<NodeMessage> commit = id ->
+                new NodeMessage.CommitOffsets(id, number, "group", List.of(new ConsumerOffset(topicId, 0, id, "")));
+        assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
+        assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
+        createTopic("other", 1, null);
+
+        assertThat(sendRequest("log-0", commit).status()).isEqualTo(Reply.Status.STALE);
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, number, "group"))
+                        .status())
+                .isEqualTo(Reply.Status.STALE);
+        assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, number, "other"))
+                        .status())
+                .isEqualTo(Reply.Status.STALE);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(2_000);
+        assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.STALE);
     }
 
     @ParameterizedTest
@@ -105,13 +143,13 @@ class TopicCommandsTest {
 
     @Test
     void consumerOffsetsSurviveAFailoverAndEndWithTheirTopic() {
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 2, -1, -1, true))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, true))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.OK);
-        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 2, -1, -1, false))
+        assertThat(sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 2, -1, -1, false))
                         .status())
                 .isEqualTo(Reply.Status.ALREADY_EXISTS);
         int topicId = cluster.logNodes
@@ -123,11 +161,11 @@ class TopicCommandsTest {
                 .id();
         ConsumerOffset first = new ConsumerOffset(topicId, 0, 5, "");
         ConsumerOffset second = new ConsumerOffset(topicId, 1, 9, "text");
-        sendRequest(id ->
-                new NodeMessage.CommitOffsets(id, "group", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
-        sendRequest(id -> new NodeMessage.CommitOffsets(id, "group", List.of(second)));
+        sendRequest(id -> new NodeMessage.CommitOffsets(
+                id, fetchChangeNumber(), "group", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
+        sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), "group", List.of(second)));
         assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(
-                                id, "group", List.of(new ConsumerOffset(topicId, 2, 1, ""))))
+                                id, fetchChangeNumber(), "group", List.of(new ConsumerOffset(topicId, 2, 1, ""))))
                         .status())
                 .isEqualTo(Reply.Status.NOT_FOUND);
 
@@ -135,14 +173,14 @@ class TopicCommandsTest {
         cluster.runForMs(2_000);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .containsExactly(first, second);
-        sendRequest(id -> new NodeMessage.DeleteTopic(id, "topic"));
+        sendRequest(id -> new NodeMessage.DeleteTopic(id, fetchChangeNumber(), "topic"));
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .isEmpty();
     }
 
     @Test
     void newGroupsCommitAtAnyCountAndOnlyTheOldestAreEvicted() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 4096, -1, -1, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 4096, -1, -1, false));
         int topicId = cluster.logNodes
                 .get("log-0")
                 .getAssignment()
@@ -160,7 +198,7 @@ class TopicCommandsTest {
         List<GroupListing> page =
                 sendRequest(id -> new NodeMessage.ListGroups(id, "")).groups();
         assertThat(page).hasSize(GroupListing.PAGE_SIZE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, "group-999"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, fetchChangeNumber(), "group-999"))
                         .status())
                 .isEqualTo(Reply.Status.OK);
         assertThat(sendRequest(id -> new NodeMessage.ListGroups(
@@ -184,14 +222,14 @@ class TopicCommandsTest {
     }
 
     private void commitOffsets(String group, List<ConsumerOffset> offsets) {
-        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, group, offsets))
+        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), group, offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
     }
 
     @Test
     void kafkasSizeLimitIsForEachPartitionUntilOneForTheTopicReplacesIt() {
-        sendRequest(id -> new NodeMessage.CreateTopic(id, "topic", 8, -1, 1 << 20, false));
+        sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 8, -1, 1 << 20, false));
         assertThat(describeTopic("topic"))
                 .extracting(TopicStatus::retentionBytes, TopicStatus::partitionRetentionBytes)
                 .containsExactly(-1L, 1L << 20);
@@ -263,7 +301,7 @@ class TopicCommandsTest {
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
         cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0));
-        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, null, List.of()));
+        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, null, List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
         assertThat(cluster.getClusterStatus().nodes()).allMatch(NodeStatus::alive);

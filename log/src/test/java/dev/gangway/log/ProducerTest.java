@@ -30,6 +30,26 @@ class ProducerTest {
                 1, 0, TestBatches.createBatch(5, producerEpoch, sequence, recordCount, 0, sequence, 0));
     }
 
+    private void assertGapIsFinalAtTheRetry(long producerId, int producerEpoch, int sequence) {
+        for (Status expected : List.of(Status.NOT_LEADER, Status.OUT_OF_ORDER_SEQUENCE)) {
+            assertThat(cluster.produceBatch(
+                                    1, 0, TestBatches.createBatch(producerId, producerEpoch, sequence, 1, 0, 0, 0))
+                            .status())
+                    .isEqualTo(expected);
+        }
+    }
+
+    /** The earlier batch timed out in the election's queue, and its client has yet to send it again. */
+    @Test
+    void batchThatOvertakesARefusedOneIsRefusedRetriably() {
+        produceBatch(0, 0, 1);
+
+        assertThat(produceBatch(0, 2, 1).status()).isEqualTo(Status.NOT_LEADER);
+
+        assertThat(produceBatch(0, 1, 1).baseOffset()).isEqualTo(1);
+        assertThat(produceBatch(0, 2, 1).baseOffset()).isEqualTo(2);
+    }
+
     @Test
     void recordsBecomeABacklogAfterSomeSecondsAndOnlyRecordsCountAsLiveTraffic() {
         for (int count = 0; count < 50; count++) {
@@ -61,7 +81,7 @@ class ProducerTest {
         assertThat(produceBatch(0, 0, 2)).isEqualTo(first);
         assertThat(produceBatch(0, 6, 1).baseOffset()).isEqualTo(49);
         assertThat(produceBatch(0, 0, 2).status()).isEqualTo(Status.DUPLICATE_SEQUENCE);
-        assertThat(produceBatch(0, 8, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertGapIsFinalAtTheRetry(5, 0, 8);
     }
 
     @Test
@@ -82,10 +102,10 @@ class ProducerTest {
 
     @Test
     void refusesGapsAndStaleEpochs() {
-        assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertGapIsFinalAtTheRetry(5, 0, 1);
         assertThat(produceBatch(0, 0, 1).status()).isEqualTo(Status.OK);
-        assertThat(produceBatch(0, 2, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(produceBatch(1, 1, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertGapIsFinalAtTheRetry(5, 0, 2);
+        assertGapIsFinalAtTheRetry(5, 1, 1);
         assertThat(produceBatch(1, 0, 1).baseOffset()).isEqualTo(1);
         assertThat(produceBatch(0, 1, 1).status()).isEqualTo(Status.STALE_PRODUCER_EPOCH);
     }
@@ -108,11 +128,9 @@ class ProducerTest {
         ProduceResult first = produceBatch(0, 9, 1);
         assertThat(first.baseOffset()).isEqualTo(44);
         assertThat(produceBatch(0, 9, 1)).isEqualTo(first);
-        assertThat(produceBatch(0, 8, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(produceBatch(0, 11, 1).status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
-        assertThat(cluster.produceBatch(3, 0, TestBatches.createBatch(7, 0, 1, 1, 0, 0, 0))
-                        .status())
-                .isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertGapIsFinalAtTheRetry(5, 0, 8);
+        assertGapIsFinalAtTheRetry(5, 0, 11);
+        assertGapIsFinalAtTheRetry(7, 0, 1);
     }
 
     @Test
@@ -153,7 +171,7 @@ class ProducerTest {
 
         assertThat(results[0]).isEqualTo(original);
         assertThat(results).extracting(ProduceResult::baseOffset).containsExactly(0L, 0L, 1L, -1L, 2L, 2L, -1L);
-        assertThat(results[3].status()).isEqualTo(Status.OUT_OF_ORDER_SEQUENCE);
+        assertThat(results[3].status()).isEqualTo(Status.NOT_LEADER);
         assertThat(results[6].status()).isEqualTo(Status.UNKNOWN_PARTITION);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).containsExactly(0L, 2L, 4L);
         assertThat(cluster.readValues(INPUT_TOPIC, 1)).containsExactly(1L);

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,38 +35,87 @@ public final class KafkaRequestHandler {
     private static final int BYTES_PER_GROUP = 512;
     private static final int BYTES_PER_OFFSET = 48;
 
+    /** The subject of every topic change in the {@link ChangeFence}. No group has this name. */
+    private static final String ALL_TOPICS = "";
+
     private final LeaderClock clock;
     private final MetadataStore store;
+    private final ChangeFence fence;
+    private List<Integer> knownTopicIds;
 
-    public KafkaRequestHandler(LeaderClock clock, MetadataStore store) {
+    public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random) {
         this.clock = clock;
         this.store = store;
+        fence = new ChangeFence(random.nextLong(1, Long.MAX_VALUE / 2));
+        knownTopicIds = listTopicIds();
     }
 
     /** Ignores messages that are not requests. */
     public void handleMessage(LogSession session, NodeMessage message) {
         if (message instanceof NodeMessage.CreateTopic request) {
-            executeRequest(session, request.requestId(), () -> createTopic(request));
+            changeTopics(session, request.requestId(), request.changeNumber(), () -> createTopic(request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
-            executeRequest(session, request.requestId(), () -> deleteTopic(request));
+            changeTopics(session, request.requestId(), request.changeNumber(), () -> deleteTopic(request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
-            executeRequest(session, request.requestId(), () -> commitOffsets(request));
+            executeChange(
+                    session,
+                    request.requestId(),
+                    request.changeNumber(),
+                    request.consumerGroup(),
+                    () -> commitOffsets(request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
-            executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request));
+            long changeNumber = fence.getChangeNumber();
+            executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, changeNumber));
         } else if (message instanceof NodeMessage.ListGroups request) {
             executeRequest(session, request.requestId(), List::of, () -> listGroups(request));
         } else if (message instanceof NodeMessage.DeleteGroup request) {
-            executeRequest(session, request.requestId(), () -> deleteGroup(request.consumerGroup()));
-        } else if (message instanceof NodeMessage.StoreMembership request) {
-            executeRequest(
+            executeChange(
                     session,
                     request.requestId(),
+                    request.changeNumber(),
+                    request.consumerGroup(),
+                    () -> deleteGroup(request.consumerGroup()));
+        } else if (message instanceof NodeMessage.StoreMembership request) {
+            executeChange(
+                    session,
+                    request.requestId(),
+                    request.changeNumber(),
+                    request.consumerGroup(),
                     () -> List.of(new Change.PutGroupMembership(request.consumerGroup(), request.membership())));
         }
     }
 
-    private void executeRequest(LogSession session, long requestId, Supplier<List<Change>> decision) {
-        executeRequest(session, requestId, decision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
+    /** The HTTP API and jobs create and delete topics too. */
+    private void changeTopics(LogSession session, long requestId, long changeNumber, Supplier<List<Change>> decision) {
+        if (!listTopicIds().equals(knownTopicIds)) {
+            fence.recordChange(ALL_TOPICS, ChangeFence.NO_NODE);
+        }
+        executeChange(session, requestId, changeNumber, ALL_TOPICS, decision);
+        knownTopicIds = listTopicIds();
+    }
+
+    private List<Integer> listTopicIds() {
+        return store.getProposed().getTopics().stream()
+                .map(topic -> topic.info().id())
+                .toList();
+    }
+
+    private void executeChange(
+            LogSession session, long requestId, long changeNumber, String subject, Supplier<List<Change>> decision) {
+        if (!fence.isCurrent(subject, session.getIncarnation(), changeNumber)) {
+            session.sendMessage(
+                    new Reply(requestId, Reply.Status.STALE, "", List.of(), null, List.of(), fence.getChangeNumber()));
+            return;
+        }
+        Supplier<List<Change>> recordedDecision = () -> {
+            List<Change> changes = decision.get();
+            if (!changes.isEmpty()) {
+                fence.recordChange(subject, session.getIncarnation());
+            }
+            return changes;
+        };
+        executeRequest(
+                session, requestId, recordedDecision, () -> new Reply(requestId, Reply.Status.OK, "", List.of()));
     }
 
     private void executeRequest(
@@ -187,7 +237,7 @@ public final class KafkaRequestHandler {
         }
     }
 
-    private Reply fetchOffsets(NodeMessage.FetchOffsets request) {
+    private Reply fetchOffsets(NodeMessage.FetchOffsets request, long changeNumber) {
         GroupOffsets group = store.getCommitted().findConsumerGroup(request.consumerGroup());
         return new Reply(
                 request.requestId(),
@@ -195,7 +245,8 @@ public final class KafkaRequestHandler {
                 "",
                 group == null ? List.of() : group.offsets(),
                 store.getCommitted().findGroupMembership(request.consumerGroup()),
-                List.of());
+                List.of(),
+                changeNumber);
     }
 
     private Reply listGroups(NodeMessage.ListGroups request) {
@@ -207,7 +258,7 @@ public final class KafkaRequestHandler {
                             name, membership == null ? "" : membership.protocolType(), membership != null);
                 })
                 .toList();
-        return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups);
+        return new Reply(request.requestId(), Reply.Status.OK, "", List.of(), null, groups, 0);
     }
 
     private List<Change> deleteGroup(String name) {

@@ -69,7 +69,7 @@ public final class KafkaEndpoint {
         apis.addHandler(ApiKeys.DESCRIBE_GROUPS, groupAdminHandler::handleDescribeGroups);
         apis.addHandler(ApiKeys.LIST_GROUPS, groupAdminHandler::handleListGroups);
         apis.addHandler(ApiKeys.DELETE_GROUPS, groupAdminHandler::handleDeleteGroups);
-        apis.addHandler(ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, service, views)::handleOffsetCommit);
+        apis.addHandler(ApiKeys.OFFSET_COMMIT, new OffsetCommitHandler(groups, views)::handleOffsetCommit);
         apis.addHandler(ApiKeys.OFFSET_FETCH, new OffsetFetchHandler(service, views)::handleOffsetFetch);
         server = new KafkaServer(environment, apis, service, responses);
     }
@@ -78,6 +78,7 @@ public final class KafkaEndpoint {
     public void start() {
         service.setShardListener(fetchHandler::onShardChanged);
         service.setRejoinListener(server::closeConnections);
+        service.setIsolationListener(server::closeConnections);
         server.startListener(listenAddress);
     }
 }

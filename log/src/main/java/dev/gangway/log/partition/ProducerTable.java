@@ -11,7 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The last batches of each idempotent producer in each partition. Producers are in the order of their last append. */
 public final class ProducerTable {
-    private static final int MAX_WINDOW_COUNT = 50_000;
+    /** Further windows keep no offsets, which makes them a ninth of the size. */
+    private static final int MAX_OFFSET_WINDOW_COUNT = 50_000;
+
+    /** In windows. A full table refuses new ones, since it must not forget a producer that may still retry. */
+    private static final int CAPACITY = 500_000;
+
+    /** A producer takes the memory of this many windows without offsets. */
+    private static final int PRODUCER_WEIGHT = 4;
+
     /** Above this, a producer that has been idle for {@link #IDLE_TIMEOUT_MS} is evicted: every segment stores the table. */
     private static final int MAX_IDLE_WINDOW_COUNT = 1_024;
 
@@ -30,6 +38,7 @@ public final class ProducerTable {
     private @Nullable Producer newestProducer;
 
     private int windowCount;
+    private int offsetWindowCount;
     private long lastAppendTimeMs;
 
     /** The time during which the shard has accepted batches. It restarts at a snapshot, which only delays evictions. */
@@ -44,7 +53,9 @@ public final class ProducerTable {
         OUT_OF_ORDER,
         /** The producer has no batch in the partition, and does not start at sequence 0. */
         UNKNOWN_PRODUCER,
-        STALE_EPOCH
+        STALE_EPOCH,
+        /** The batch needs a new window, and every producer in the full table may still retry. */
+        TABLE_FULL
     }
 
     /** Offset and append time are those of the first copy of a {@code DUPLICATE}, and otherwise -1. */
@@ -54,6 +65,7 @@ public final class ProducerTable {
         static final SequenceCheck OUT_OF_ORDER = new SequenceCheck(Verdict.OUT_OF_ORDER, -1, -1);
         static final SequenceCheck UNKNOWN_PRODUCER = new SequenceCheck(Verdict.UNKNOWN_PRODUCER, -1, -1);
         static final SequenceCheck STALE_EPOCH = new SequenceCheck(Verdict.STALE_EPOCH, -1, -1);
+        static final SequenceCheck TABLE_FULL = new SequenceCheck(Verdict.TABLE_FULL, -1, -1);
     }
 
     private static final class Producer {
@@ -61,6 +73,7 @@ public final class ProducerTable {
         final IntObjectHashMap<SequenceWindow> windowsByOrdinal = new IntObjectHashMap<>(2);
         long lastAppendTimeMs = Long.MIN_VALUE;
         long lastActiveTimeMs;
+        int offsetWindowCount;
 
         Producer(long id) {
             this.id = id;
@@ -74,7 +87,7 @@ public final class ProducerTable {
     }
 
     /** Classifies the batch at {@code index}. A new producer starts at sequence 0, and an evicted one continues at any. */
-    public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index) {
+    public SequenceCheck checkSequence(int ordinal, ByteBuf buffer, int index, long timeMs) {
         if (!hasSequence(buffer, index)) {
             return SequenceCheck.NEXT;
         }
@@ -83,7 +96,11 @@ public final class ProducerTable {
                 newestProducer != null && newestProducer.id == producerId ? newestProducer : producers.get(producerId);
         SequenceWindow window = producer == null ? null : producer.windowsByOrdinal.get(ordinal);
         int baseSequence = buffer.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
-        if (window == null) {
+        if (window == null
+                && isAtCapacity()
+                && !hasTimedOut(producers.values().iterator().next(), timeMs)) {
+            return SequenceCheck.TABLE_FULL;
+        } else if (window == null) {
             return baseSequence == 0 || evictedProducers.mayContain(producerId)
                     ? SequenceCheck.NEXT
                     : SequenceCheck.UNKNOWN_PRODUCER;
@@ -108,9 +125,8 @@ public final class ProducerTable {
         SequenceWindow window = producer.windowsByOrdinal.get(batch.ordinal());
         boolean changed = window == null || batch.timestampMs() > producer.lastAppendTimeMs;
         if (window == null) {
-            window = new SequenceWindow();
-            producer.windowsByOrdinal.put(batch.ordinal(), window);
-            windowCount++;
+            window = new SequenceWindow(offsetWindowCount < MAX_OFFSET_WINDOW_COUNT);
+            addWindow(producer, batch.ordinal(), window);
         }
         window.addBatch(
                 buffer.getShort(index + RecordBatches.PRODUCER_EPOCH_OFFSET),
@@ -123,7 +139,7 @@ public final class ProducerTable {
             activeTimeMs += Math.min(MAX_IDLE_STEP_MS, Math.max(0, batch.timestampMs() - lastAppendTimeMs));
             lastAppendTimeMs = batch.timestampMs();
             producer.lastActiveTimeMs = activeTimeMs;
-            evictProducers(batch.timestampMs() - EXPIRY_MS);
+            evictProducers(batch.timestampMs());
         }
     }
 
@@ -139,17 +155,36 @@ public final class ProducerTable {
         return producer;
     }
 
-    private void evictProducers(long minAppendTimeMs) {
+    private void evictProducers(long timeMs) {
         for (Iterator<Producer> oldestFirst = producers.values().iterator(); producers.size() > 1; ) {
             Producer oldest = oldestFirst.next();
             boolean idle = activeTimeMs - oldest.lastActiveTimeMs > IDLE_TIMEOUT_MS;
-            if (oldest.lastAppendTimeMs >= minAppendTimeMs
-                    && windowCount <= (idle ? MAX_IDLE_WINDOW_COUNT : MAX_WINDOW_COUNT)) {
+            if (oldest.lastAppendTimeMs >= timeMs - EXPIRY_MS
+                    && !(idle && windowCount > MAX_IDLE_WINDOW_COUNT)
+                    && !(isAtCapacity() && hasTimedOut(oldest, timeMs))) {
                 return;
             }
             evictedProducers.addProducer(oldest.id);
             windowCount -= oldest.windowsByOrdinal.size();
+            offsetWindowCount -= oldest.offsetWindowCount;
             oldestFirst.remove();
+        }
+    }
+
+    private boolean isAtCapacity() {
+        return windowCount + PRODUCER_WEIGHT * producers.size() >= CAPACITY;
+    }
+
+    private static boolean hasTimedOut(Producer producer, long timeMs) {
+        return producer.lastAppendTimeMs < timeMs - IDLE_TIMEOUT_MS;
+    }
+
+    private void addWindow(Producer producer, int ordinal, SequenceWindow window) {
+        producer.windowsByOrdinal.put(ordinal, window);
+        windowCount++;
+        if (window.keepsOffsets()) {
+            producer.offsetWindowCount++;
+            offsetWindowCount++;
         }
     }
 
@@ -158,24 +193,32 @@ public final class ProducerTable {
         if (formatVersion >= 2) {
             table.evictedProducers = EvictedProducers.readFrom(input);
         }
-        table.windowCount = input.readInt();
-        for (int windowIndex = 0; windowIndex < table.windowCount; windowIndex++) {
+        for (int count = input.readInt(); count > 0; count--) {
             Producer producer = table.markNewest(input.readLong());
-            int ordinal = input.readInt();
-            SequenceWindow window = SequenceWindow.readFrom(input);
-            producer.windowsByOrdinal.put(ordinal, window);
-            producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
+            if (formatVersion >= 5) {
+                producer.lastAppendTimeMs = input.readLong();
+                for (int remaining = input.readInt(); remaining > 0; remaining--) {
+                    table.addWindow(producer, input.readInt(), SequenceWindow.readFrom(input, formatVersion));
+                }
+            } else {
+                int ordinal = input.readInt();
+                SequenceWindow window = SequenceWindow.readFrom(input, formatVersion);
+                table.addWindow(producer, ordinal, window);
+                producer.lastAppendTimeMs = Math.max(producer.lastAppendTimeMs, window.getLastAppendTimeMs());
+            }
         }
         return table;
     }
 
     void writeTo(ByteBuf output) {
         evictedProducers.writeTo(output);
-        output.ensureWritable(windowCount * (Long.BYTES + Integer.BYTES + SequenceWindow.MAX_STORED_BYTES));
-        output.writeInt(windowCount);
+        output.writeInt(producers.size());
         for (Producer producer : producers.values()) {
+            output.writeLong(producer.id)
+                    .writeLong(producer.lastAppendTimeMs)
+                    .writeInt(producer.windowsByOrdinal.size());
             for (var window : producer.windowsByOrdinal.entries()) {
-                window.value().writeTo(output.writeLong(producer.id).writeInt(window.key()));
+                window.value().writeTo(output.writeInt(window.key()));
             }
         }
     }

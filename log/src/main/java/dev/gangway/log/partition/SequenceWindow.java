@@ -5,7 +5,7 @@ import dev.gangway.log.partition.ProducerTable.Verdict;
 import io.netty.buffer.ByteBuf;
 
 /**
- * The last batches of one producer in one partition.
+ * The sequences that one partition has accepted from one producer, and optionally the offsets of the last batches.
  *
  * <p>Layout: a ring of three longs for each batch: base sequence in the high half with the next sequence in the low
  * half, base offset, and append time. An append allocates nothing.
@@ -14,21 +14,33 @@ final class SequenceWindow {
     /** A Kafka producer has at most this many batches in flight on one connection. */
     private static final int MAX_BATCH_COUNT = 5;
 
-    /** In the stored batch count. */
+    /** In the batch count of formats before 5: every sequence from 0 on was accepted. */
     private static final int COMPLETE_FLAG = 0x40;
 
     private static final int FIELD_COUNT = 3;
+    private static final long[] NO_FIELDS = new long[0];
 
-    static final int MAX_STORED_BYTES = Short.BYTES + 1 + MAX_BATCH_COUNT * FIELD_COUNT * Long.BYTES;
+    /** Half of the sequence space. The other half is ahead. */
+    private static final int MAX_ACCEPTED_COUNT = 1 << 30;
 
-    private final long[] fields = new long[MAX_BATCH_COUNT * FIELD_COUNT];
+    private final long[] fields;
     private short producerEpoch;
+    private int expectedSequence;
 
-    /** The batches of {@link #producerEpoch}, including those that the ring has dropped. */
+    /** How many consecutive sequences of {@link #producerEpoch} before {@link #expectedSequence} were accepted. */
+    private int acceptedCount;
+
+    /** The batches of {@link #producerEpoch} that have entered the ring, including those that it has dropped. */
     private long batchCount;
 
-    /** Whether the log has accepted every sequence of {@link #producerEpoch} from 0 on. */
-    private boolean complete;
+    /** Without {@code keepsOffsets}, every retry is an {@code OLD_DUPLICATE}. */
+    SequenceWindow(boolean keepsOffsets) {
+        fields = keepsOffsets ? new long[MAX_BATCH_COUNT * FIELD_COUNT] : NO_FIELDS;
+    }
+
+    boolean keepsOffsets() {
+        return fields.length > 0;
+    }
 
     SequenceCheck checkSequence(short batchEpoch, int baseSequence, int nextSequence) {
         if (batchEpoch != producerEpoch) {
@@ -37,7 +49,7 @@ final class SequenceWindow {
             }
             return baseSequence == 0 ? SequenceCheck.NEXT : SequenceCheck.OUT_OF_ORDER;
         }
-        if (baseSequence == (int) fields[getFieldIndex(batchCount - 1)]) {
+        if (baseSequence == expectedSequence) {
             return SequenceCheck.NEXT;
         }
         for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
@@ -47,45 +59,60 @@ final class SequenceWindow {
             }
         }
         // While batches wait for a silent leader, a client sends later ones to its successor, which fill the ring.
-        int oldestSequence = (int) (fields[getFieldIndex(getFirstBatchNumber())] >>> Integer.SIZE);
-        boolean isOlder = ((oldestSequence - nextSequence) & Integer.MAX_VALUE) < Integer.MAX_VALUE / 2;
-        return complete && isOlder ? SequenceCheck.OLD_DUPLICATE : SequenceCheck.OUT_OF_ORDER;
+        int distance = measureDistance(baseSequence, expectedSequence);
+        return distance <= acceptedCount && measureDistance(baseSequence, nextSequence) <= distance
+                ? SequenceCheck.OLD_DUPLICATE
+                : SequenceCheck.OUT_OF_ORDER;
     }
 
     void addBatch(short batchEpoch, int baseSequence, int nextSequence, long baseOffset, long appendTimeMs) {
-        if (batchEpoch != producerEpoch) {
+        // A leader that has evicted the producer before this replica accepts any sequence.
+        if (batchEpoch != producerEpoch || baseSequence != expectedSequence) {
             producerEpoch = batchEpoch;
             batchCount = 0;
+            acceptedCount = 0;
         }
-        complete = batchCount == 0 ? baseSequence == 0 : complete;
-        int index = getFieldIndex(batchCount++);
-        fields[index] = packSequences(baseSequence, nextSequence);
-        fields[index + 1] = baseOffset;
-        fields[index + 2] = appendTimeMs;
+        acceptedCount =
+                (int) Math.min(MAX_ACCEPTED_COUNT, (long) acceptedCount + measureDistance(baseSequence, nextSequence));
+        expectedSequence = nextSequence;
+        if (keepsOffsets()) {
+            int index = getFieldIndex(batchCount++);
+            fields[index] = packSequences(baseSequence, nextSequence);
+            fields[index + 1] = baseOffset;
+            fields[index + 2] = appendTimeMs;
+        }
     }
 
+    /** Requires {@link #keepsOffsets}. */
     long getLastAppendTimeMs() {
         return fields[getFieldIndex(batchCount - 1) + 2];
     }
 
-    static SequenceWindow readFrom(ByteBuf input) {
-        SequenceWindow window = new SequenceWindow();
+    static SequenceWindow readFrom(ByteBuf input, int formatVersion) {
         short producerEpoch = input.readShort();
         int countAndFlag = input.readByte();
-        for (int count = countAndFlag & ~COMPLETE_FLAG; count > 0; count--) {
+        int count = countAndFlag & ~COMPLETE_FLAG;
+        SequenceWindow window = new SequenceWindow(count > 0);
+        window.producerEpoch = producerEpoch;
+        for (; count > 0; count--) {
             window.addBatch(producerEpoch, input.readInt(), input.readInt(), input.readLong(), input.readLong());
         }
-        window.complete = (countAndFlag & COMPLETE_FLAG) != 0;
+        if (formatVersion >= 5) {
+            window.expectedSequence = input.readInt();
+            window.acceptedCount = input.readInt();
+        } else if ((countAndFlag & COMPLETE_FLAG) != 0) {
+            window.acceptedCount = MAX_ACCEPTED_COUNT;
+        }
         return window;
     }
 
     void writeTo(ByteBuf output) {
-        output.writeShort(producerEpoch)
-                .writeByte((int) (batchCount - getFirstBatchNumber()) | (complete ? COMPLETE_FLAG : 0));
+        output.writeShort(producerEpoch).writeByte((int) (batchCount - getFirstBatchNumber()));
         for (long batchNumber = getFirstBatchNumber(); batchNumber < batchCount; batchNumber++) {
             int index = getFieldIndex(batchNumber);
             output.writeLong(fields[index]).writeLong(fields[index + 1]).writeLong(fields[index + 2]);
         }
+        output.writeInt(expectedSequence).writeInt(acceptedCount);
     }
 
     private long getFirstBatchNumber() {
@@ -94,6 +121,11 @@ final class SequenceWindow {
 
     private static int getFieldIndex(long batchNumber) {
         return (int) (batchNumber % MAX_BATCH_COUNT) * FIELD_COUNT;
+    }
+
+    /** Sequence numbers wrap from {@link Integer#MAX_VALUE} to 0. */
+    private static int measureDistance(int earlierSequence, int laterSequence) {
+        return (laterSequence - earlierSequence) & Integer.MAX_VALUE;
     }
 
     /** Sequence numbers are not negative. */

@@ -65,8 +65,15 @@ public sealed interface PeerMessage {
     /** {@code refusal} is set in the additional ping that announces it. */
     record Ping(long sentNs, NodeReport.@Nullable Refusal refusal) implements PeerMessage {}
 
-    /** A node's status. */
-    record Pong(long pingSentNs, ClockReport clock, NodeReport report, SpaceReport space) implements PeerMessage {}
+    /** A node's status. {@code deadNodeIds} are those of its topology, which has {@code topologyVersion}. */
+    record Pong(
+            long pingSentNs,
+            ClockReport clock,
+            NodeReport report,
+            SpaceReport space,
+            long topologyVersion,
+            List<String> deadNodeIds)
+            implements PeerMessage {}
 
     /** Takes ownership of {@code payload}. */
     static ByteBuf encodeFrame(PeerMessage message, ByteBufAllocator allocator, ByteBuf payload) {

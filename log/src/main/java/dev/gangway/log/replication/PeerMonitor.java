@@ -28,6 +28,9 @@ public final class PeerMonitor {
         @Nullable
         SpaceReport space;
 
+        /** The version of its last topology if that lists this node as dead, or else -1. */
+        long versionWithoutThisNode = -1;
+
         Peer(String id) {
             this.id = id;
             connection = new PeerConnection(node, id, this);
@@ -43,6 +46,7 @@ public final class PeerMonitor {
                         "unexpected " + message.getClass().getSimpleName());
             }
             space = pong.space();
+            versionWithoutThisNode = pong.deadNodeIds().contains(node.getId()) ? pong.topologyVersion() : -1;
             listener.accept(id, pong);
         }
 
@@ -109,6 +113,14 @@ public final class PeerMonitor {
                 .filter(peer -> peer.connection.getSilenceMs() > UNREACHABLE_MS)
                 .map(peer -> peer.id)
                 .toList();
+    }
+
+    /** Whether the other log nodes continue without this one, or may do so unheard. */
+    public boolean mayBeSuperseded() {
+        return 2 * findUnreachablePeers().size() > peers.size()
+                || peers.values().stream()
+                        .anyMatch(peer ->
+                                peer.versionWithoutThisNode > node.getTopology().version());
     }
 
     /** Null unless the peer is reachable. */

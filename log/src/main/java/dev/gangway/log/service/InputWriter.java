@@ -36,7 +36,7 @@ final class InputWriter {
     private final Leader leader;
     private final ShardState state;
     private final int topicId;
-    private final UnknownProducers unknownProducers;
+    private final SequenceGaps sequenceGaps = new SequenceGaps();
     private final LogClock clock;
     private final ReadClock readClock;
     private final FaultReporter faults;
@@ -53,10 +53,6 @@ final class InputWriter {
         this.leader = leader;
         state = leader.getStore().getState();
         topicId = topic.id();
-        unknownProducers = new UnknownProducers(() -> node.getTopology().topics().stream()
-                        .filter(other -> other.id() < topicId)
-                        .count()
-                < topicId - 1);
         readClock = new ReadClock(leader, services.faults().getReadBarrier(), readClockListener);
         producers = new ProducerMonitor(topic, shardId);
         long clockAgeMs = state.getClockMs() == 0 ? -1 : Math.max(0, clock.getTimeMs() - state.getClockMs());
@@ -89,8 +85,16 @@ final class InputWriter {
         appendEntry(connectionId, batches.subList(firstIndex, batches.size()));
     }
 
-    UnknownProducers getUnknownProducers() {
-        return unknownProducers;
+    SequenceGaps getSequenceGaps() {
+        return sequenceGaps;
+    }
+
+    /** Topic ids count from 1, so the topology shows whether an older topic was deleted, though not its name. */
+    private boolean followsDeletedTopic() {
+        return node.getTopology().topics().stream()
+                        .filter(other -> other.id() < topicId)
+                        .count()
+                < topicId - 1;
     }
 
     static ProduceResult createRefusal(Status status) {
@@ -110,13 +114,17 @@ final class InputWriter {
         for (ProducedBatch batch : batches) {
             int ordinal = state.getPartitions().findOrdinal(topicId, batch.partition());
             ProducerTable.SequenceCheck check = state.getProducers()
-                    .checkSequence(ordinal, batch.data(), batch.data().readerIndex());
-            ProducerTable.Verdict verdict = check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER
-                    ? unknownProducers.classifyBatch(batch.partition(), batch.data())
-                    : check.verdict();
-            switch (verdict) {
-                case UNKNOWN_PRODUCER -> answers.add(new Answer(batch.callback(), createRefusal(Status.NOT_LEADER)));
-                case OUT_OF_ORDER ->
+                    .checkSequence(ordinal, batch.data(), batch.data().readerIndex(), timeMs);
+            if (sequenceGaps.requiresRetry(batch.partition(), batch.data(), check.verdict())) {
+                answers.add(new Answer(batch.callback(), createRefusal(Status.NOT_LEADER)));
+                continue;
+            }
+            // The producer may have sent its earlier batches to a deleted topic of the same name.
+            boolean continuesFormerTopic =
+                    check.verdict() == ProducerTable.Verdict.UNKNOWN_PRODUCER && followsDeletedTopic();
+            switch (continuesFormerTopic ? ProducerTable.Verdict.NEXT : check.verdict()) {
+                case TABLE_FULL -> answers.add(new Answer(batch.callback(), createRefusal(Status.NO_SPACE)));
+                case OUT_OF_ORDER, UNKNOWN_PRODUCER ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.OUT_OF_ORDER_SEQUENCE)));
                 case OLD_DUPLICATE ->
                     answers.add(new Answer(batch.callback(), createRefusal(Status.DUPLICATE_SEQUENCE)));

@@ -33,6 +33,8 @@ final class LocalPartitionService implements PartitionService {
     private final CoordinatorRequests coordinatorRequests;
     private final NavigableSet<Integer> changedShardIds = new TreeSet<>();
     private IntConsumer shardListener = shardId -> {};
+    private Runnable isolationListener = () -> {};
+    private boolean isolated;
 
     LocalPartitionService(NodeServices services, ShardRegistry shards, CoordinatorRequests coordinatorRequests) {
         this.services = services;
@@ -48,6 +50,37 @@ final class LocalPartitionService implements PartitionService {
                 changedShardIds.remove(shardId);
                 shardListener.accept(shardId);
             });
+        }
+    }
+
+    void updateIsolation(boolean hasCoordinator) {
+        boolean wasIsolated = isolated;
+        isolated = !hasCoordinator
+                && services.peers().mayBeSuperseded()
+                && shards.getShards().stream().allMatch(shard -> shard.getServingLeader() == null);
+        if (isolated && !wasIsolated) {
+            isolationListener.run();
+        }
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return isolated;
+    }
+
+    @Override
+    public void setIsolationListener(Runnable listener) {
+        isolationListener = listener;
+    }
+
+    @Override
+    public void confirmLeadership(int shardId, Consumer<Boolean> callback) {
+        Shard shard = shards.findShard(shardId);
+        Leader leader = shard == null ? null : shard.getServingLeader();
+        if (leader == null) {
+            callback.accept(false);
+        } else {
+            leader.confirmLeadership(callback::accept);
         }
     }
 
@@ -102,7 +135,7 @@ final class LocalPartitionService implements PartitionService {
             return;
         }
         if (writer != null) {
-            writer.getUnknownProducers().forgetRefusals();
+            writer.getSequenceGaps().forgetRefusals();
         }
     }
 

@@ -96,6 +96,7 @@ public final class LogService implements CoordinatorSession.Listener {
         services.peers().pingPeers();
         services.clock().updateOffset();
         shards.handleTick();
+        partitionService.updateIsolation(coordinator.isRegistered());
         coordinatorRequests.expireRequests();
         if (tickCount++ % (CoordinatorSession.HEARTBEAT_INTERVAL_MS / TICK_MS) == 0) {
             sendHeartbeat();

@@ -35,7 +35,10 @@ public interface PartitionService {
      */
     void closeProducerConnection(long connectionId, boolean orderly);
 
-    /** The visible offsets of a partition. */
+    /** Yields true once this node has proved that no other leader of the shard had committed anything at the call. */
+    void confirmLeadership(int shardId, Consumer<Boolean> callback);
+
+    /** The visible offsets of a partition. They are outdated on a deposed leader. */
     OffsetRange getOffsetRange(int topicId, int partition);
 
     /**
@@ -58,6 +61,15 @@ public interface PartitionService {
 
     /** {@code listener} runs when this node has returned from a network partition. */
     void setRejoinListener(Runnable listener);
+
+    /**
+     * Whether this node has no coordinator, leads nothing, and must assume that its topology is outdated. Clients that
+     * asked it for metadata would never find the current leaders.
+     */
+    boolean isIsolated();
+
+    /** {@code listener} runs when {@link #isIsolated} becomes true. */
+    void setIsolationListener(Runnable listener);
 
     /** {@code listener} receives a shard id whenever that shard's visible data or leadership has changed. */
     void setShardListener(IntConsumer listener);

@@ -9,6 +9,7 @@ import dev.gangway.log.replication.Replica;
 import dev.gangway.log.storage.ShardFiles;
 import dev.gangway.protocol.cluster.InputEnd;
 import dev.gangway.protocol.cluster.JobFence;
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogPosition;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RecordedPosition;
@@ -204,7 +205,12 @@ final class ShardRegistry implements PeerHandler.Node {
                 ping.sentNs(),
                 services.clock().createReport(),
                 services.faults().createReport(findAvailableShardIds()),
-                services.budget().getReport());
+                services.budget().getReport(),
+                services.node().getTopology().version(),
+                services.node().getTopology().nodes().stream()
+                        .filter(info -> !info.alive())
+                        .map(LogNodeInfo::id)
+                        .toList());
     }
 
     @Override

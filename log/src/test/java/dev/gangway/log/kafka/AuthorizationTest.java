@@ -107,6 +107,8 @@ class AuthorizationTest {
 
             assertThatThrownBy(() -> member.commitSync(Map.of(PARTITION, offset)))
                     .isInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() -> member.committed(Set.of(PARTITION)))
+                    .isInstanceOf(TopicAuthorizationException.class);
             assertThatThrownBy(() -> nonMember.commitSync(Map.of(permitted, offset)))
                     .isInstanceOf(GroupAuthorizationException.class);
         }

@@ -122,7 +122,7 @@ final class InMemoryCluster {
         } else if (message instanceof NodeMessage.FetchOffsets fetch) {
             List<ConsumerOffset> committed = List.copyOf(
                     offsets.getOrDefault(fetch.consumerGroup(), Map.of()).values());
-            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()), List.of());
+            return new Reply(0, status, "", committed, memberships.get(fetch.consumerGroup()), List.of(), 1);
         } else if (message instanceof NodeMessage.DeleteGroup delete) {
             status = offsets.remove(delete.consumerGroup()) == null ? Reply.Status.NOT_FOUND : status;
         } else if (message instanceof NodeMessage.ListGroups) {
@@ -130,7 +130,7 @@ final class InMemoryCluster {
             offsets.keySet().forEach(name -> groups.put(name, new GroupListing(name, "", false)));
             memberships.forEach(
                     (name, stored) -> groups.put(name, new GroupListing(name, stored.protocolType(), true)));
-            return new Reply(0, status, "", List.of(), null, List.copyOf(groups.values()));
+            return new Reply(0, status, "", List.of(), null, List.copyOf(groups.values()), 1);
         }
         return new Reply(0, status, status.name(), List.of());
     }
@@ -295,6 +295,19 @@ final class InMemoryCluster {
                 shardListeners.add(shardId -> loop.executeTask(() -> listener.accept(shardId)));
             }
         }
+
+        @Override
+        public void confirmLeadership(int shardId, Consumer<Boolean> callback) {
+            callback.accept(true);
+        }
+
+        @Override
+        public boolean isIsolated() {
+            return false;
+        }
+
+        @Override
+        public void setIsolationListener(Runnable listener) {}
 
         @Override
         public void requestCoordinator(LongFunction<NodeMessage> requestFactory, Consumer<Reply> callback) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.partition.ProducerTable.Verdict;
+import dev.gangway.log.storage.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -13,7 +14,7 @@ class ProducerTableTest {
     private static final int ORDINAL_COUNT = 8;
     private static final int BATCH_COUNT = 5;
 
-    private final ProducerTable table = new ProducerTable();
+    private ProducerTable table = new ProducerTable();
 
     private static ByteBuf createBatch(long producerId, int sequence) {
         return TestBatches.createBatch(producerId, 0, sequence, 1, 0, 0, 0);
@@ -29,7 +30,7 @@ class ProducerTableTest {
     }
 
     private Verdict checkSequence(long producerId, int sequence) {
-        return table.checkSequence(0, createBatch(producerId, sequence), 0).verdict();
+        return table.checkSequence(0, createBatch(producerId, sequence), 0, 0).verdict();
     }
 
     @Test
@@ -43,6 +44,61 @@ class ProducerTableTest {
         assertThat(snapshot.readableBytes()).isLessThan(200_000);
         assertThat(checkSequence(1, BATCH_COUNT)).isEqualTo(Verdict.NEXT);
         assertThat(checkSequence(6_250 - 100, 0)).isEqualTo(Verdict.DUPLICATE);
+    }
+
+    private void addBatch(long producerId, int ordinal, int sequence, long timeMs) {
+        table.addBatch(
+                new StoredBatch(ordinal, 0, 100, sequence, sequence + 1, timeMs), createBatch(producerId, sequence), 0);
+    }
+
+    private void reloadTable() {
+        ByteBuf snapshot = Unpooled.buffer();
+        table.writeTo(snapshot);
+        table = ProducerTable.readFrom(snapshot, Envelope.FORMAT_VERSION);
+    }
+
+    @Test
+    void recognizesRetriesOf600ProducersIn200Partitions() {
+        for (int producerId = 1; producerId <= 600; producerId++) {
+            for (int ordinal = 0; ordinal < 200; ordinal++) {
+                addBatch(producerId, ordinal, 0, producerId);
+            }
+        }
+        reloadTable();
+
+        for (int producerId = 1; producerId <= 600; producerId++) {
+            assertThat(checkSequence(producerId, 0)).isIn(Verdict.DUPLICATE, Verdict.OLD_DUPLICATE);
+            assertThat(checkSequence(producerId, 1)).isEqualTo(Verdict.NEXT);
+        }
+    }
+
+    @Test
+    void fullTableRefusesNewProducersUntilAnotherCannotRetry() {
+        long producerId = 1;
+        while (checkSequence(producerId, 0) == Verdict.NEXT && producerId < 1_000_000) {
+            addBatch(producerId++, 0, 0, 0);
+        }
+        assertThat(checkSequence(producerId, 0)).isEqualTo(Verdict.TABLE_FULL);
+        assertThat(checkSequence(1, 0)).isEqualTo(Verdict.DUPLICATE);
+
+        long laterMs = Duration.ofMinutes(11).toMillis();
+        for (int count = 0; count < 10; count++) {
+            assertThat(table.checkSequence(0, createBatch(producerId, 0), 0, laterMs)
+                            .verdict())
+                    .isEqualTo(Verdict.NEXT);
+            addBatch(producerId++, 0, 0, laterMs);
+        }
+    }
+
+    @Test
+    void recognizesOldRetryOfProducerThatDidNotStartAtSequenceZero() {
+        for (int sequence = 40; sequence < 50; sequence++) {
+            addBatch(1, 0, sequence, 0);
+        }
+        reloadTable();
+
+        assertThat(checkSequence(1, 40)).isEqualTo(Verdict.OLD_DUPLICATE);
+        assertThat(checkSequence(1, 39)).isEqualTo(Verdict.OUT_OF_ORDER);
     }
 
     @Test

@@ -141,6 +141,7 @@ public sealed interface CoordinatorMessage {
      * @param offsets the result of {@link NodeMessage.FetchOffsets}; otherwise empty
      * @param membership with {@link NodeMessage.FetchOffsets}, the group's stored membership, if it has members
      * @param groups the result of {@link NodeMessage.ListGroups}; otherwise empty
+     * @param changeNumber with {@link NodeMessage.FetchOffsets} and {@code STALE}, the number for the node's next changes
      */
     record Reply(
             long requestId,
@@ -148,10 +149,11 @@ public sealed interface CoordinatorMessage {
             String detail,
             List<ConsumerOffset> offsets,
             @Nullable GroupMembership membership,
-            List<GroupListing> groups)
+            List<GroupListing> groups,
+            long changeNumber)
             implements CoordinatorMessage {
         public Reply(long requestId, Status status, String detail, List<ConsumerOffset> offsets) {
-            this(requestId, status, detail, offsets, null, List.of());
+            this(requestId, status, detail, offsets, null, List.of(), 0);
         }
 
         public enum Status {
@@ -159,7 +161,9 @@ public sealed interface CoordinatorMessage {
             ALREADY_EXISTS,
             NOT_FOUND,
             INVALID,
-            UNAVAILABLE
+            UNAVAILABLE,
+            /** The subject has changed since the request's change number. Nothing was changed. */
+            STALE
         }
     }
 }

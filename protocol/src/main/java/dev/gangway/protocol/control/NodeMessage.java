@@ -203,9 +203,14 @@ public sealed interface NodeMessage {
     /** Every key group of the {@link CoordinatorMessage.Preload} with {@code preloadId} has caught up. */
     record Preloaded(long jobId, long preloadId) implements NodeMessage {}
 
-    /** From a Kafka admin client. Negative retention values select the defaults. */
+    /**
+     * From a Kafka admin client. Negative retention values select the defaults.
+     *
+     * @param changeNumber in every change: that of a reply that the node had before it last saw its client waiting
+     */
     record CreateTopic(
             long requestId,
+            long changeNumber,
             String name,
             int partitionCount,
             long retentionMs,
@@ -213,18 +218,21 @@ public sealed interface NodeMessage {
             boolean validateOnly)
             implements NodeMessage {}
 
-    record DeleteTopic(long requestId, String name) implements NodeMessage {}
+    record DeleteTopic(long requestId, long changeNumber, String name) implements NodeMessage {}
 
-    record CommitOffsets(long requestId, String consumerGroup, List<ConsumerOffset> offsets) implements NodeMessage {}
+    /** Without offsets, it only checks {@code changeNumber}. */
+    record CommitOffsets(long requestId, long changeNumber, String consumerGroup, List<ConsumerOffset> offsets)
+            implements NodeMessage {}
 
     record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}
 
     /** Replaces the membership that {@link FetchOffsets} returns. */
-    record StoreMembership(long requestId, String consumerGroup, GroupMembership membership) implements NodeMessage {}
+    record StoreMembership(long requestId, long changeNumber, String consumerGroup, GroupMembership membership)
+            implements NodeMessage {}
 
     /** Requests the next {@link GroupListing#PAGE_SIZE} consumer groups after {@code previousName}, ordered by name. */
     record ListGroups(long requestId, String previousName) implements NodeMessage {}
 
     /** Deletes the committed offsets of a group without members. */
-    record DeleteGroup(long requestId, String consumerGroup) implements NodeMessage {}
+    record DeleteGroup(long requestId, long changeNumber, String consumerGroup) implements NodeMessage {}
 }

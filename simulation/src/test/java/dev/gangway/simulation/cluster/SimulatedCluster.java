@@ -3,6 +3,7 @@ package dev.gangway.simulation.cluster;
 import dev.gangway.coordinator.Coordinator;
 import dev.gangway.coordinator.CoordinatorConfig;
 import dev.gangway.log.LogNode;
+import dev.gangway.log.kafka.KafkaEndpoint;
 import dev.gangway.log.service.LogNodeConfig;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.admin.AdminService;
@@ -43,6 +44,7 @@ public final class SimulatedCluster {
     private final Map<String, Address> coordinatorAddresses = new TreeMap<>();
     private final Map<String, Endpoint<AdminService>> adminEndpoints = new TreeMap<>();
     private final Map<String, Endpoint<PartitionService>> logEndpoints = new TreeMap<>();
+    private final Map<String, Environment> logEnvironments = new TreeMap<>();
     private final Map<String, String> zonesByNodeId = new TreeMap<>();
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
     private long loopMemoryBytes;
@@ -125,10 +127,20 @@ public final class SimulatedCluster {
                 .withCacheBytes(shape.cacheBytes());
         var logNode = new LogNode(config, environment, process.getDisk());
         logNode.start();
+        logEnvironments.put(hostName, environment);
         // The previous process may be the only one that has seen the newest topology.
         refreshTopology();
         logEndpoints.put(
                 hostName, new Endpoint<>(simulator, process, environment.loop(), logNode.getPartitionService()));
+    }
+
+    /** Serves the Kafka protocol on the running process of {@code host}, and returns the address. */
+    public Address startKafkaEndpoint(SimulatedHost host) {
+        Endpoint<PartitionService> node = logEndpoints.get(host.getName());
+        Address address = new Address(host.getName(), KAFKA_PORT);
+        Environment environment = logEnvironments.get(host.getName());
+        node.loop().executeTask(new KafkaEndpoint(host.getName(), address, environment, node.service())::start);
+        return address;
     }
 
     private void runWorker(SimulatedProcess process) {

@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.admin;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.ChangeFactory;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -63,6 +63,7 @@ public final class TopicAdminHandler {
             response.topics().add(result);
             countdown.addPart();
             applyChange(
+                    request,
                     () -> {
                         checkRequest(request, request.getBody().topics().size());
                         return convertCreation(topic, validateOnly);
@@ -110,12 +111,13 @@ public final class TopicAdminHandler {
             response.responses().add(result);
             countdown.addPart();
             applyChange(
+                    request,
                     () -> {
                         checkRequest(request, topics.size());
                         if (topic == null && !requested.topicId().equals(Uuid.ZERO_UUID)) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
-                        return requestId -> new NodeMessage.DeleteTopic(requestId, name);
+                        return (requestId, changeNumber) -> new NodeMessage.DeleteTopic(requestId, changeNumber, name);
                     },
                     () -> views.getView().findTopic(name) == null,
                     error -> {
@@ -139,20 +141,39 @@ public final class TopicAdminHandler {
     }
 
     /** Reports success only once {@code isVisible}, so that the client's next Metadata request shows the change. */
-    private void applyChange(Change change, BooleanSupplier isVisible, Consumer<ApiError> callback) {
-        LongFunction<NodeMessage> requestFactory;
+    private void applyChange(
+            KafkaRequest<?> request, Change change, BooleanSupplier isVisible, Consumer<ApiError> callback) {
+        ChangeFactory requestFactory;
         try {
             requestFactory = change.validateAndConvert();
         } catch (ApiException e) {
             callback.accept(createError(Errors.forException(e), String.valueOf(e.getMessage())));
             return;
         }
-        service.requestCoordinator(requestFactory, reply -> {
+        forwardChange(request, requestFactory, 0, reply -> {
             if (reply.status() == Reply.Status.OK) {
                 waitUntil(isVisible, VISIBILITY_POLL_COUNT, () -> callback.accept(ApiError.NONE));
             } else {
                 callback.accept(createError(convertStatus(reply.status()), reply.detail()));
             }
+        });
+    }
+
+    /** The first attempt has no valid change number, and only fetches one. */
+    private void forwardChange(
+            KafkaRequest<?> request, ChangeFactory factory, long changeNumber, Consumer<Reply> callback) {
+        service.requestCoordinator(requestId -> factory.createMessage(requestId, changeNumber), reply -> {
+            if (reply.status() != Reply.Status.STALE) {
+                callback.accept(reply);
+                return;
+            }
+            request.confirmClientWaits(loop.getNanoTime(), waits -> {
+                if (waits) {
+                    forwardChange(request, factory, reply.changeNumber(), callback);
+                } else {
+                    callback.accept(reply);
+                }
+            });
         });
     }
 
@@ -174,7 +195,7 @@ public final class TopicAdminHandler {
         }
     }
 
-    private static LongFunction<NodeMessage> convertCreation(CreatableTopic topic, boolean validateOnly) {
+    private static ChangeFactory convertCreation(CreatableTopic topic, boolean validateOnly) {
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception("Gangway places the replicas itself");
         }
@@ -189,8 +210,14 @@ public final class TopicAdminHandler {
             throw Errors.INVALID_PARTITIONS.exception("numPartitions=" + partitionCount + " must be positive");
         }
         TopicConfigs configs = TopicConfigs.parseConfigs(topic.configs());
-        return requestId -> new NodeMessage.CreateTopic(
-                requestId, topic.name(), partitionCount, configs.retentionMs(), configs.retentionBytes(), validateOnly);
+        return (requestId, changeNumber) -> new NodeMessage.CreateTopic(
+                requestId,
+                changeNumber,
+                topic.name(),
+                partitionCount,
+                configs.retentionMs(),
+                configs.retentionBytes(),
+                validateOnly);
     }
 
     private static int getPartitionCount(CreatableTopic topic) {
@@ -205,7 +232,7 @@ public final class TopicAdminHandler {
             case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID -> Errors.INVALID_REQUEST;
-            case UNAVAILABLE -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
+            case UNAVAILABLE, STALE -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
         };
     }
 
@@ -216,6 +243,6 @@ public final class TopicAdminHandler {
 
     private interface Change {
         /** Throws an {@link ApiException} if the change is invalid. */
-        LongFunction<NodeMessage> validateAndConvert();
+        ChangeFactory validateAndConvert();
     }
 }

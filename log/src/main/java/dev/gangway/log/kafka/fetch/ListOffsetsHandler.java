@@ -9,6 +9,10 @@ import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.log.service.PartitionService.TimestampResult;
 import dev.gangway.protocol.cluster.TopicInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -33,6 +37,7 @@ public final class ListOffsetsHandler {
     public void handleListOffsets(KafkaRequest<ListOffsetsRequestData> request) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
+        Map<Integer, List<Consumer<Boolean>>> lookupsByShardId = new TreeMap<>();
         for (ListOffsetsTopic requestedTopic : request.getBody().topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());
             response.topics().add(topicResponse);
@@ -46,19 +51,36 @@ public final class ListOffsetsHandler {
                     result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
                 } else if (topic == null) {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
-                } else {
+                } else if (isEarliest(partition.timestamp())) {
                     findOffset(topic.id(), partition, result, countdown);
+                } else {
+                    lookupsByShardId
+                            .computeIfAbsent(topic.findShardId(partition.partitionIndex()), id -> new ArrayList<>())
+                            .add(confirmed -> {
+                                if (confirmed) {
+                                    findOffset(topic.id(), partition, result, countdown);
+                                } else {
+                                    setResult(result, Status.NOT_LEADER, -1, -1);
+                                }
+                            });
                 }
             }
         }
+        // A deposed leader would answer from a prefix of the log.
+        lookupsByShardId.forEach((shardId, lookups) -> {
+            countdown.addPart();
+            service.confirmLeadership(shardId, confirmed -> {
+                lookups.forEach(lookup -> lookup.accept(confirmed));
+                countdown.completePart();
+            });
+        });
         countdown.completePart();
     }
 
     private void findOffset(
             int topicId, ListOffsetsPartition partition, ListOffsetsPartitionResponse result, Countdown countdown) {
         long timestamp = partition.timestamp();
-        boolean earliest = timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
-                || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+        boolean earliest = isEarliest(timestamp);
         OffsetRange range = service.getOffsetRange(topicId, partition.partitionIndex());
         if (earliest || timestamp == ListOffsetsRequest.LATEST_TIMESTAMP || range.status() != Status.OK) {
             setResult(result, range.status(), earliest ? range.startOffset() : range.endOffset(), -1);
@@ -81,6 +103,11 @@ public final class ListOffsetsHandler {
                 search.findFirstRecord(timestamp, callback);
             }
         }
+    }
+
+    private static boolean isEarliest(long timestamp) {
+        return timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
     }
 
     private static void setResult(ListOffsetsPartitionResponse result, Status status, long offset, long timestampMs) {

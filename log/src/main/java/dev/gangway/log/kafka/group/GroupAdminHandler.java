@@ -160,18 +160,20 @@ public final class GroupAdminHandler {
                         .add(new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code()));
                 countdown.completePart();
             };
-            groups.findGroup(request, groupId, group -> deleteGroup(groupId, group, complete), complete);
+            groups.findGroupToChange(
+                    request, groupId, (group, sender) -> deleteGroup(groupId, group, sender, complete), complete);
         }
         countdown.completePart();
     }
 
-    private void deleteGroup(String groupId, ConsumerGroup group, Consumer<Errors> callback) {
+    private static void deleteGroup(
+            String groupId, ConsumerGroup group, GroupRegistry.ChangeSender sender, Consumer<Errors> callback) {
         if (group.getState() != GroupState.EMPTY) {
             callback.accept(Errors.NON_EMPTY_GROUP);
             return;
         }
-        service.requestCoordinator(
-                requestId -> new NodeMessage.DeleteGroup(requestId, groupId),
+        sender.sendChange(
+                (requestId, changeNumber) -> new NodeMessage.DeleteGroup(requestId, changeNumber, groupId),
                 reply -> callback.accept(convertStatus(reply.status())));
     }
 
@@ -181,7 +183,7 @@ public final class GroupAdminHandler {
             case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
             case ALREADY_EXISTS -> Errors.NON_EMPTY_GROUP;
             case INVALID -> Errors.INVALID_GROUP_ID;
-            case UNAVAILABLE -> Errors.COORDINATOR_NOT_AVAILABLE;
+            case UNAVAILABLE, STALE -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

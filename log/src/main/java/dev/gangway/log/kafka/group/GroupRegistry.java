@@ -2,6 +2,7 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
+import dev.gangway.log.kafka.wire.ChangeFactory;
 import dev.gangway.log.kafka.wire.KafkaRequest;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
@@ -11,13 +12,15 @@ import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which log node serves each consumer group, and caches the groups of this node.
  *
  * <p>The coordinators store offsets and membership, so a group is loaded on its first request and can be dropped at any
- * time. All groups are dropped when the topology changes, since another node may have served them in between.
+ * time. The coordinator refuses the changes of a group that was loaded before another node changed it. After a change of
+ * the topology, the next request checks that first.
  */
 public final class GroupRegistry {
 
@@ -36,7 +40,7 @@ public final class GroupRegistry {
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
-    private final Map<String, ConsumerGroup> groups = new LinkedHashMap<>();
+    private final Map<String, LoadedGroup> groups = new LinkedHashMap<>();
     private final Map<String, List<Lookup>> lookupsAwaitingLoad = new LinkedHashMap<>();
     private @Nullable ClusterView viewOfGroups;
     private boolean tickScheduled;
@@ -62,8 +66,10 @@ public final class GroupRegistry {
     }
 
     Map<String, ConsumerGroup> getLoadedGroups() {
-        dropGroupsOfOlderView();
-        return Collections.unmodifiableMap(groups);
+        dropMovedGroups();
+        Map<String, ConsumerGroup> loadedGroups = new LinkedHashMap<>();
+        groups.forEach((groupId, loaded) -> loadedGroups.put(groupId, loaded.group));
+        return loadedGroups;
     }
 
     /** Whether any node may serve {@code request}. */
@@ -78,66 +84,142 @@ public final class GroupRegistry {
 
     /** Calls exactly one of {@code onGroup} and {@code onError}. */
     void findGroup(KafkaRequest<?> request, String groupId, Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {
-        dropGroupsOfOlderView();
+        lookUpGroup(request, groupId, new Lookup(loaded -> onGroup.accept(loaded.group), onError));
+    }
+
+    /**
+     * Like {@link #findGroup}, for a request that changes what the coordinators store. {@code onGroup} runs only while the
+     * client still waits, and once more whenever the group was changed through another node.
+     */
+    void findGroupToChange(
+            KafkaRequest<?> request,
+            String groupId,
+            BiConsumer<ConsumerGroup, ChangeSender> onGroup,
+            Consumer<Errors> onError) {
+        Runnable retry = () -> findGroupToChange(request, groupId, onGroup, onError);
+        Consumer<LoadedGroup> confirm = loaded -> request.confirmClientWaits(loaded.loadNs, waits -> {
+            if (!waits) {
+                onError.accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            } else if (loaded.group.getState() == GroupState.DEAD) {
+                retry.run();
+            } else {
+                onGroup.accept(
+                        loaded.group,
+                        (factory, callback) -> sendChange(loaded, factory, reply -> {
+                            if (reply.status() == Reply.Status.STALE) {
+                                dropGroup(loaded);
+                                retry.run();
+                            } else {
+                                callback.accept(reply);
+                            }
+                        }));
+            }
+        });
+        lookUpGroup(request, groupId, new Lookup(confirm, onError));
+    }
+
+    private void lookUpGroup(KafkaRequest<?> request, String groupId, Lookup lookup) {
+        dropMovedGroups();
         Errors error = checkPermission(request, groupId);
-        ConsumerGroup group = groups.get(groupId);
+        LoadedGroup loaded = groups.get(groupId);
         if (error != Errors.NONE) {
-            onError.accept(error);
+            lookup.onError().accept(error);
         } else if (!isServedLocally(groupId)) {
-            onError.accept(Errors.NOT_COORDINATOR);
-        } else if (group != null) {
-            onGroup.accept(group);
-        } else if (groups.size() + lookupsAwaitingLoad.size() >= MAX_GROUP_COUNT) {
-            onError.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+            lookup.onError().accept(Errors.NOT_COORDINATOR);
+        } else if (loaded != null && views.isCurrent(loaded.validatedView)) {
+            lookup.onGroup().accept(loaded);
+        } else if (loaded == null && groups.size() + lookupsAwaitingLoad.size() >= MAX_GROUP_COUNT) {
+            lookup.onError().accept(Errors.COORDINATOR_NOT_AVAILABLE);
         } else {
-            loadGroup(groupId, new Lookup(onGroup, onError));
+            List<Lookup> lookups = lookupsAwaitingLoad.computeIfAbsent(groupId, key -> new ArrayList<>());
+            lookups.add(lookup);
+            if (lookups.size() == 1 && loaded == null) {
+                loadGroup(groupId);
+            } else if (lookups.size() == 1 && loaded != null) {
+                validateGroup(loaded);
+            }
         }
     }
 
     boolean isMemoryExhausted() {
-        return groups.values().stream().mapToLong(ConsumerGroup::getSizeInBytes).sum() > MAX_TOTAL_BYTES;
+        return groups.values().stream()
+                        .mapToLong(loaded -> loaded.group.getSizeInBytes())
+                        .sum()
+                > MAX_TOTAL_BYTES;
     }
 
-    private void loadGroup(String groupId, Lookup lookup) {
-        List<Lookup> lookups = lookupsAwaitingLoad.computeIfAbsent(groupId, key -> new ArrayList<>());
-        lookups.add(lookup);
-        if (lookups.size() > 1) {
-            return;
-        }
+    private void loadGroup(String groupId) {
         ClusterView view = views.getView();
         service.requestCoordinator(requestId -> new NodeMessage.FetchOffsets(requestId, groupId), reply -> {
-            lookupsAwaitingLoad.remove(groupId);
-            if (reply.status() != Reply.Status.OK || !views.isCurrent(view)) {
-                lookups.forEach(waiting -> waiting.onError().accept(Errors.COORDINATOR_NOT_AVAILABLE));
-                return;
+            dropMovedGroups();
+            if (reply.status() == Reply.Status.OK && views.isCurrent(view)) {
+                groups.put(groupId, new LoadedGroup(groupId, reply, view));
+                scheduleTick();
             }
-            ConsumerGroup group = new ConsumerGroup(
-                    reply.membership(), loop, (membership, onStored) -> storeMembership(groupId, membership, onStored));
-            groups.put(groupId, group);
-            scheduleTick();
-            lookups.forEach(waiting -> waiting.onGroup().accept(group));
+            completeLookups(groupId, groups.get(groupId));
         });
     }
 
-    /** After a failure the stored membership is unknown, so the group is loaded again. */
-    private void storeMembership(String groupId, GroupMembership membership, Runnable onStored) {
-        ConsumerGroup group = groups.get(groupId);
-        service.requestCoordinator(
-                requestId -> new NodeMessage.StoreMembership(requestId, groupId, membership), reply -> {
-                    if (reply.status() == Reply.Status.OK) {
-                        onStored.run();
-                    } else if (group != null && groups.remove(groupId, group)) {
-                        group.close();
-                    }
-                });
+    /** This node may have missed a topology in which another one served the group. */
+    private void validateGroup(LoadedGroup loaded) {
+        ClusterView view = views.getView();
+        ChangeFactory check = (requestId, changeNumber) ->
+                new NodeMessage.CommitOffsets(requestId, changeNumber, loaded.id, List.of());
+        sendChange(loaded, check, reply -> {
+            if (reply.status() == Reply.Status.STALE || loaded.group.getState() == GroupState.DEAD) {
+                dropGroup(loaded);
+                loadGroup(loaded.id);
+            } else if (reply.status() == Reply.Status.OK) {
+                loaded.validatedView = view;
+                completeLookups(loaded.id, loaded);
+            } else {
+                // Members cannot reach their group meanwhile, so their sessions start again at the next load.
+                dropGroup(loaded);
+                completeLookups(loaded.id, null);
+            }
+        });
     }
 
-    private void dropGroupsOfOlderView() {
+    private void completeLookups(String groupId, @Nullable LoadedGroup loaded) {
+        for (Lookup lookup : Objects.requireNonNull(lookupsAwaitingLoad.remove(groupId))) {
+            if (loaded == null) {
+                lookup.onError().accept(Errors.COORDINATOR_NOT_AVAILABLE);
+            } else {
+                lookup.onGroup().accept(loaded);
+            }
+        }
+    }
+
+    private void sendChange(LoadedGroup loaded, ChangeFactory factory, Consumer<Reply> callback) {
+        service.requestCoordinator(requestId -> factory.createMessage(requestId, loaded.changeNumber), callback);
+    }
+
+    /** After a failure the stored membership is unknown, so the group is loaded again. */
+    private void storeMembership(LoadedGroup loaded, GroupMembership membership, Runnable onStored) {
+        ChangeFactory change = (requestId, changeNumber) ->
+                new NodeMessage.StoreMembership(requestId, changeNumber, loaded.id, membership);
+        sendChange(loaded, change, reply -> {
+            if (reply.status() == Reply.Status.OK) {
+                onStored.run();
+            } else {
+                dropGroup(loaded);
+            }
+        });
+    }
+
+    private void dropGroup(LoadedGroup loaded) {
+        if (groups.remove(loaded.id, loaded)) {
+            loaded.group.close();
+        }
+    }
+
+    private void dropMovedGroups() {
         if (viewOfGroups == null || !views.isCurrent(viewOfGroups)) {
             viewOfGroups = views.getView();
-            List<ConsumerGroup> dropped = List.copyOf(groups.values());
-            groups.clear();
-            dropped.forEach(ConsumerGroup::close);
+            groups.values().stream()
+                    .filter(loaded -> !isServedLocally(loaded.id))
+                    .toList()
+                    .forEach(this::dropGroup);
         }
     }
 
@@ -148,12 +230,37 @@ public final class GroupRegistry {
         tickScheduled = true;
         loop.scheduleTask(TICK_INTERVAL_NS, () -> {
             tickScheduled = false;
-            dropGroupsOfOlderView();
-            List.copyOf(groups.values()).forEach(ConsumerGroup::checkTimeouts);
-            groups.values().removeIf(ConsumerGroup::isUnused);
+            dropMovedGroups();
+            for (LoadedGroup loaded : List.copyOf(groups.values())) {
+                loaded.group.checkTimeouts();
+                if (loaded.group.isUnused()) {
+                    dropGroup(loaded);
+                }
+            }
             scheduleTick();
         });
     }
 
-    private record Lookup(Consumer<ConsumerGroup> onGroup, Consumer<Errors> onError) {}
+    /** Sends one change of a group to the coordinator. */
+    interface ChangeSender {
+        void sendChange(ChangeFactory factory, Consumer<Reply> callback);
+    }
+
+    private record Lookup(Consumer<LoadedGroup> onGroup, Consumer<Errors> onError) {}
+
+    private final class LoadedGroup {
+        final String id;
+        final long changeNumber;
+        final long loadNs = loop.getNanoTime();
+        final ConsumerGroup group;
+        ClusterView validatedView;
+
+        LoadedGroup(String id, Reply stored, ClusterView view) {
+            this.id = id;
+            changeNumber = stored.changeNumber();
+            validatedView = view;
+            group = new ConsumerGroup(
+                    stored.membership(), loop, (membership, onStored) -> storeMembership(this, membership, onStored));
+        }
+    }
 }

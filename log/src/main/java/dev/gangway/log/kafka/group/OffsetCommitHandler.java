@@ -2,7 +2,6 @@ package dev.gangway.log.kafka.group;
 
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.KafkaRequest;
-import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
@@ -17,6 +16,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Handles OffsetCommit. Offsets are never cached: the coordinators hold the only copy. */
 public final class OffsetCommitHandler {
@@ -25,27 +25,29 @@ public final class OffsetCommitHandler {
     private static final int MAX_OFFSETS_PER_COMMIT = 1 << 14;
 
     private final GroupRegistry groups;
-    private final PartitionService service;
     private final ClusterViewCache views;
 
-    public OffsetCommitHandler(GroupRegistry groups, PartitionService service, ClusterViewCache views) {
+    public OffsetCommitHandler(GroupRegistry groups, ClusterViewCache views) {
         this.groups = groups;
-        this.service = service;
         this.views = views;
     }
 
     public void handleOffsetCommit(KafkaRequest<OffsetCommitRequestData> request) {
         OffsetCommitRequestData body = request.getBody();
-        groups.findGroup(
+        groups.findGroupToChange(
                 request,
                 body.groupId(),
-                group -> commitOffsets(
+                (group, sender) -> commitOffsets(
                         request,
-                        group.checkCommit(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch())),
-                error -> commitOffsets(request, error));
+                        group.checkCommit(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch()),
+                        sender),
+                error -> commitOffsets(request, error, null));
     }
 
-    private void commitOffsets(KafkaRequest<OffsetCommitRequestData> request, Errors groupError) {
+    private void commitOffsets(
+            KafkaRequest<OffsetCommitRequestData> request,
+            Errors groupError,
+            GroupRegistry.@Nullable ChangeSender sender) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         List<ConsumerOffset> offsets = new ArrayList<>();
         List<OffsetCommitResponsePartition> acceptedResults = new ArrayList<>();
@@ -79,16 +81,18 @@ public final class OffsetCommitHandler {
                 }
             }
         }
-        if (offsets.isEmpty()) {
+        if (sender == null || offsets.isEmpty()) {
             request.sendResponse(response);
             return;
         }
         String groupId = request.getBody().groupId();
-        service.requestCoordinator(requestId -> new NodeMessage.CommitOffsets(requestId, groupId, offsets), reply -> {
-            acceptedResults.forEach(result ->
-                    result.setErrorCode(convertCommitStatus(reply.status()).code()));
-            request.sendResponse(response);
-        });
+        sender.sendChange(
+                (requestId, changeNumber) -> new NodeMessage.CommitOffsets(requestId, changeNumber, groupId, offsets),
+                reply -> {
+                    acceptedResults.forEach(result -> result.setErrorCode(
+                            convertCommitStatus(reply.status()).code()));
+                    request.sendResponse(response);
+                });
     }
 
     private static Errors convertCommitStatus(Reply.Status status) {
@@ -96,7 +100,7 @@ public final class OffsetCommitHandler {
             case OK -> Errors.NONE;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID, ALREADY_EXISTS -> Errors.INVALID_COMMIT_OFFSET_SIZE;
-            case UNAVAILABLE -> Errors.COORDINATOR_NOT_AVAILABLE;
+            case UNAVAILABLE, STALE -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

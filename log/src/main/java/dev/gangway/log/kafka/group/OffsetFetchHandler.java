@@ -9,6 +9,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.NodeMessage;
+import dev.gangway.runtime.Permissions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,14 +49,17 @@ public final class OffsetFetchHandler {
             }
             Errors error = GroupRegistry.checkPermission(request, group.groupId());
             if (error != Errors.NONE) {
-                results.add(describeGroup(group, List.of(), error));
+                results.add(describeGroup(request.getPermissions(), group, List.of(), error));
                 continue;
             }
             countdown.addPart();
             service.requestCoordinator(requestId -> new NodeMessage.FetchOffsets(requestId, group.groupId()), reply -> {
                 boolean succeeded = reply.status() == Reply.Status.OK;
                 results.add(describeGroup(
-                        group, reply.offsets(), succeeded ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE));
+                        request.getPermissions(),
+                        group,
+                        reply.offsets(),
+                        succeeded ? Errors.NONE : Errors.COORDINATOR_NOT_AVAILABLE));
                 countdown.completePart();
             });
         }
@@ -78,9 +82,9 @@ public final class OffsetFetchHandler {
         return List.of(new OffsetFetchRequestGroup().setGroupId(body.groupId()).setTopics(topics));
     }
 
-    /** A request without topics asks for every committed offset. */
+    /** A request without topics asks for every committed offset that the client may read. */
     private OffsetFetchResponseGroup describeGroup(
-            OffsetFetchRequestGroup group, List<ConsumerOffset> offsets, Errors groupError) {
+            Permissions permissions, OffsetFetchRequestGroup group, List<ConsumerOffset> offsets, Errors groupError) {
         ClusterView view = views.getView();
         Map<Integer, Map<Integer, ConsumerOffset>> offsetsByTopicId = new TreeMap<>();
         offsets.forEach(offset -> offsetsByTopicId
@@ -92,11 +96,17 @@ public final class OffsetFetchHandler {
         for (OffsetFetchRequestTopics requested :
                 group.topics() == null ? listTopics(view, offsetsByTopicId) : group.topics()) {
             TopicInfo topic = view.findTopic(requested.name(), requested.topicId());
+            boolean permitted = topic == null || permissions.canConsume(topic.name());
+            if (!permitted && group.topics() == null) {
+                continue;
+            }
             boolean unknownId =
                     topic == null && view.explainMissingTopic(requested.topicId()) == Errors.UNKNOWN_TOPIC_ID;
-            Errors error = groupError == Errors.NONE && unknownId ? Errors.UNKNOWN_TOPIC_ID : groupError;
+            Errors topicError =
+                    unknownId ? Errors.UNKNOWN_TOPIC_ID : permitted ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED;
+            Errors error = groupError == Errors.NONE ? topicError : groupError;
             Map<Integer, ConsumerOffset> committed =
-                    topic == null ? Map.of() : offsetsByTopicId.getOrDefault(topic.id(), Map.of());
+                    topic == null || !permitted ? Map.of() : offsetsByTopicId.getOrDefault(topic.id(), Map.of());
             result.topics()
                     .add(new OffsetFetchResponseTopics()
                             .setName(requested.name())

@@ -8,6 +8,7 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -46,6 +47,7 @@ final class KafkaConnection implements Connection.Listener {
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
     private long waitingBytes;
     private long runningBytes;
+    private long confirmedOpenNs;
     private boolean processing;
     private boolean pollScheduled;
     private boolean produced;
@@ -67,6 +69,8 @@ final class KafkaConnection implements Connection.Listener {
         this.apis = apis;
         this.responses = responses;
         this.closeListener = closeListener;
+        // A node that resumes from a pause accepts connections that their clients have closed since.
+        confirmedOpenNs = environment.loop().getNanoTime() - Long.MAX_VALUE / 2;
         requestAccount = requests.openAccount(() -> {
             LOG.warn("Closing the connection of a Kafka client: the requests of all clients exceed their limit");
             environment.loop().executeTask(this::abortConnection);
@@ -105,6 +109,21 @@ final class KafkaConnection implements Connection.Listener {
         processRequests();
     }
 
+    /** See {@link KafkaRequest#confirmClientWaits}. While reading is paused, a close may wait behind unread requests. */
+    void confirmOpen(long sinceNs, Consumer<Boolean> callback) {
+        long startNs = environment.loop().getNanoTime();
+        environment.loop().executeAfterReads(() -> {
+            if (canRead()) {
+                confirmedOpenNs = startNs;
+            }
+            callback.accept(!closed && confirmedOpenNs - sinceNs >= 0);
+        });
+    }
+
+    private boolean canRead() {
+        return waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS;
+    }
+
     long getId() {
         return id;
     }
@@ -137,7 +156,7 @@ final class KafkaConnection implements Connection.Listener {
         requestAccount.setBufferedBytes(waitingBytes + (isProducing() ? 0 : runningBytes));
         responses.updateUnsentBytes(this);
         if (!closed) {
-            connection.setReadEnabled(waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS);
+            connection.setReadEnabled(canRead());
         } else if (waitingFrames.isEmpty() && !closeReported) {
             closeReported = true;
             closeListener.onClosed(produced, closedOrderly);

@@ -4,6 +4,7 @@ import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -62,6 +63,14 @@ public final class KafkaRequest<T extends ApiMessage> {
     /** {@code handler} runs at most once, if the request should stop waiting: another is queued, or the client left. */
     public void setInterruptHandler(Runnable handler) {
         interruptHandler = handler;
+    }
+
+    /**
+     * Yields whether the connection is open, and was seen open at or after {@code sinceNs}. A client closes it before it
+     * gives up on a request. {@code callback} never runs inside this call.
+     */
+    public void confirmClientWaits(long sinceNs, Consumer<Boolean> callback) {
+        connection.confirmOpen(sinceNs, callback);
     }
 
     public boolean expectsResponse() {

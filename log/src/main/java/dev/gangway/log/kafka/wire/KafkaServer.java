@@ -51,8 +51,9 @@ public final class KafkaServer {
                     }
                 });
         connectionsById.put(connectionId, client);
-        if (service.getTopology() == null) {
-            // This node could only answer that no topic exists. The client tries another node instead.
+        if (service.getTopology() == null || service.isIsolated()) {
+            // This node could only answer that no topic exists, or name former leaders. The client tries another node
+            // instead.
             client.abortConnection();
         } else if (connectionsById.size() > MAX_CONNECTIONS) {
             LOG.warn("Refusing a Kafka client: the limit of {} connections is reached", MAX_CONNECTIONS);

@@ -1,0 +1,42 @@
+package dev.gangway.log.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.log.fixture.TestBatches;
+import dev.gangway.log.partition.ProducerTable.Verdict;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SequenceGapsTest {
+    private final SequenceGaps gaps = new SequenceGaps();
+
+    private List<Boolean> checkBatches(Verdict verdict, int... sequences) {
+        return Arrays.stream(sequences)
+                .mapToObj(
+                        sequence -> gaps.requiresRetry(0, TestBatches.createBatch(5, 0, sequence, 1, 0, 0, 0), verdict))
+                .toList();
+    }
+
+    @Test
+    void decidesOnlyOnRetryOfLowestSequence() {
+        assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 8, 7, 8, 9)).containsOnly(true);
+        assertThat(checkBatches(Verdict.UNKNOWN_PRODUCER, 7)).containsExactly(false);
+    }
+
+    @Test
+    void refusesRetryThatMayFollowUnseenBatch() {
+        checkBatches(Verdict.OUT_OF_ORDER, 1);
+        gaps.forgetRefusals();
+
+        assertThat(checkBatches(Verdict.OUT_OF_ORDER, 1)).containsExactly(true);
+    }
+
+    @Test
+    void filledGapDoesNotDelayTheDecisionOnALaterOne() {
+        checkBatches(Verdict.OUT_OF_ORDER, 2);
+        assertThat(checkBatches(Verdict.NEXT, 1, 2)).containsOnly(false);
+
+        assertThat(checkBatches(Verdict.OUT_OF_ORDER, 9, 9)).containsExactly(true, false);
+    }
+}

@@ -1,0 +1,279 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.simulation.RecoveryFixture.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.runtime.Address;
+import dev.gangway.runtime.Connection;
+import dev.gangway.runtime.Environment;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulatedruntime.SimulatedNetwork;
+import dev.gangway.simulation.cluster.SimulatedCluster;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka requests to log nodes that are paused or cut off, with the production coordinators. */
+class KafkaEndpointFaultTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final String GROUP = "group";
+    private static final short VERSION = 2;
+
+    private final RecoveryFixture fixture = new RecoveryFixture(3);
+    private final SimulatedCluster cluster = fixture.cluster;
+    private final SimulatedNetwork network = fixture.simulator.getNetwork();
+    private final Environment clientEnvironment =
+            fixture.simulator.addHost("client").start().createEnvironment();
+    private final List<Address> addresses =
+            cluster.getLogNodes().stream().map(cluster::startKafkaEndpoint).toList();
+
+    /** One connection, with one request at a time. */
+    private final class Client implements Connection.Listener {
+        final Connection connection;
+        RequestHeader header;
+
+        @Nullable
+        ApiMessage response;
+
+        boolean closed;
+
+        Client(int nodeIndex) {
+            fixture.simulator.runFor(Duration.ofMillis(5));
+            connection = clientEnvironment.network().connect(addresses.get(nodeIndex), this);
+            fixture.simulator.runFor(Duration.ofMillis(5));
+        }
+
+        void sendRequest(ApiMessage body) {
+            response = null;
+            header = new RequestHeader(ApiKeys.forId(body.apiKey()), VERSION, "test", 1);
+            connection.sendFrame(Unpooled.wrappedBuffer(
+                    RequestUtils.serialize(header.data(), header.headerVersion(), body, VERSION)));
+        }
+
+        <T> T callNode(ApiMessage body, Class<T> responseType) {
+            sendRequest(body);
+            fixture.simulator.runUntil(() -> response != null, TIMEOUT);
+            return responseType.cast(response);
+        }
+
+        /** As a stock client does after its request timeout. */
+        void abandonRequest(ApiMessage body, int waitMs) {
+            sendRequest(body);
+            fixture.simulator.runFor(Duration.ofMillis(waitMs));
+            connection.close();
+        }
+
+        @Override
+        public void onFrame(ByteBuf frame) {
+            response = AbstractResponse.parseResponse(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)), header)
+                    .data();
+        }
+
+        @Override
+        public void onClose() {
+            closed = true;
+        }
+    }
+
+    @ParameterizedTest(name = "waitMs={0}")
+    @ValueSource(ints = {50, 3_000, 25_000})
+    void abandonedDeletionSparesTheRecreatedTopic(int waitMs) {
+        Client abandoning = new Client(2);
+        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        fixture.getLogNode(2).pauseProcess();
+        abandoning.abandonRequest(deletion, waitMs);
+        new Client(0).callNode(deletion, DeleteTopicsResponseData.class);
+        assertThat(fixture.listTopicNames()).isEmpty();
+        fixture.createTopic(TOPIC);
+
+        fixture.getLogNode(2).resumeProcess();
+        fixture.runForSeconds(5);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+    }
+
+    @ParameterizedTest(name = "paused={0}")
+    @ValueSource(booleans = {true, false})
+    void abandonedCommitDoesNotReplaceALaterOne(boolean paused) {
+        int firstIndex = findGroupNode(0);
+        Client abandoning = new Client(firstIndex);
+        commitOffset(abandoning, 100);
+        SimulatedHost firstNode = fixture.getLogNode(firstIndex);
+        if (paused) {
+            firstNode.pauseProcess();
+        } else {
+            cluster.getCoordinators().forEach(coordinator -> network.cutOneWay(firstNode, coordinator));
+        }
+        abandoning.abandonRequest(createCommit(200), 3_000);
+        Client next = new Client(findGroupNode((firstIndex + 1) % 3));
+        commitOffset(next, 300);
+
+        if (paused) {
+            firstNode.resumeProcess();
+        }
+        network.healAllLinks();
+        fixture.runForSeconds(5);
+
+        var fetch = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(null);
+        assertThat(next.callNode(fetch, OffsetFetchResponseData.class)
+                        .topics()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .committedOffset())
+                .isEqualTo(300);
+        commitOffset(new Client(firstIndex), 400);
+    }
+
+    @Test
+    void deadMemberExpiresWhileTheTopologyChanges() {
+        Client client = new Client(findGroupNode(0));
+        var join = new JoinGroupRequestData()
+                .setGroupId(GROUP)
+                .setSessionTimeoutMs(6_000)
+                .setRebalanceTimeoutMs(6_000)
+                .setProtocolType("consumer");
+        join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+        JoinGroupResponseData joined = client.callNode(join, JoinGroupResponseData.class);
+        client.callNode(
+                new SyncGroupRequestData()
+                        .setGroupId(GROUP)
+                        .setMemberId(joined.memberId())
+                        .setGenerationId(joined.generationId()),
+                SyncGroupResponseData.class);
+        var description = new DescribeGroupsRequestData().setGroups(List.of(GROUP));
+        List<Integer> memberCounts = new ArrayList<>();
+
+        for (int index = 0; index < 5; index++) {
+            fixture.createTopic("other-" + index);
+            memberCounts.add(client.callNode(description, DescribeGroupsResponseData.class)
+                    .groups()
+                    .get(0)
+                    .members()
+                    .size());
+            fixture.runForSeconds(2);
+        }
+
+        assertThat(memberCounts).startsWith(1).endsWith(0);
+    }
+
+    @ParameterizedTest(name = "cutFromLogNodes={0}")
+    @ValueSource(booleans = {true, false})
+    void formerLeaderWithoutCoordinatorsDisconnectsItsClientsUntilItReturns(boolean cutFromLogNodes) {
+        int leaderIndex = findLeaderIndex();
+        Client client = new Client(leaderIndex);
+        cutNode(leaderIndex, cutFromLogNodes);
+        fixture.runForSeconds(3);
+
+        assertThat(client.closed).isTrue();
+        assertThat(new Client(leaderIndex).closed).isTrue();
+
+        network.healAllLinks();
+        fixture.runForSeconds(5);
+        assertThat(new Client(leaderIndex).closed).isFalse();
+    }
+
+    @Test
+    void everyNodeKeepsItsClientsWhileTheCoordinatorsAreDown() {
+        List<Client> clients = Stream.of(0, 1, 2).map(Client::new).toList();
+        cluster.getCoordinators().forEach(SimulatedHost::killProcess);
+        fixture.runForSeconds(10);
+
+        assertThat(clients).noneMatch(client -> client.closed);
+    }
+
+    @Test
+    void leaderWithoutItsFollowersReportsNoEndOffset() {
+        var partition =
+                new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(partition))));
+        Client client = new Client(findLeaderIndex());
+        assertThat(client.callNode(request, ListOffsetsResponseData.class)
+                        .topics()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .offset())
+                .isZero();
+        cutNode(findLeaderIndex(), true);
+
+        client.sendRequest(request);
+        fixture.runForSeconds(3);
+
+        assertThat(client.response).isNull();
+        assertThat(client.closed).isTrue();
+    }
+
+    private void cutNode(int nodeIndex, boolean cutFromLogNodes) {
+        SimulatedHost node = fixture.getLogNode(nodeIndex);
+        Stream.concat(
+                        cluster.getCoordinators().stream(),
+                        cluster.getLogNodes().stream().filter(peer -> cutFromLogNodes && !peer.equals(node)))
+                .forEach(peer -> network.cutLink(node, peer));
+    }
+
+    private int findLeaderIndex() {
+        return Integer.parseInt(fixture.getStatus().shards().get(0).leader().replace("log-", ""));
+    }
+
+    private int findGroupNode(int askedIndex) {
+        String host = new Client(askedIndex)
+                .callNode(new FindCoordinatorRequestData().setKey(GROUP), FindCoordinatorResponseData.class)
+                .host();
+        return Integer.parseInt(host.replace("log-", ""));
+    }
+
+    private static OffsetCommitRequestData createCommit(long offset) {
+        var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
+        return new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(partition))));
+    }
+
+    private static void commitOffset(Client client, long offset) {
+        assertThat(client.callNode(createCommit(offset), OffsetCommitResponseData.class)
+                        .topics()
+                        .get(0)
+                        .partitions()
+                        .get(0)
+                        .errorCode())
+                .isEqualTo(Errors.NONE.code());
+    }
+}
