@@ -15,9 +15,9 @@ import java.util.zip.CRC32C;
 final class ChecksummedFile {
     /**
      * The version of the whole data directory, Ratis's segments included. It may hold metadata up to the same version.
-     * Version 3 added the cluster identity and the commit record.
+     * Version 3 added the cluster identity and the commit record. Version 4 changed only the metadata.
      */
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
 
