@@ -3,12 +3,15 @@ package dev.gangway.log;
 import static dev.gangway.log.fixture.FakeCoordinator.INPUT_TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.LogCluster;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +98,86 @@ class ClockStepTest {
         cluster.awaitHealthy();
 
         assertAppendTimes(cluster, Duration.ZERO, 2);
+    }
+
+    private static void restartNode(LogCluster cluster, String nodeId, Duration clockOffset) {
+        cluster.getHost(nodeId).setClockOffset(clockOffset);
+        cluster.getHost(nodeId).restartProcess();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"48, 0", "48, 15000", "-48, 15000"})
+    void minorityThatStartsFirstWithAWrongClockChangesNothing(int errorHours, long leadMs) {
+        LogCluster cluster = createCluster(5);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        List.of("log0", "log1").forEach(nodeId -> restartNode(cluster, nodeId, Duration.ofHours(errorHours)));
+        for (String nodeId : List.of("log2", "log3", "log4")) {
+            cluster.runForMs(leadMs);
+            restartNode(cluster, nodeId, Duration.ZERO);
+        }
+        cluster.awaitHealthy();
+
+        assertAppendTimes(cluster, Duration.ZERO, 10);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    /** The coordinator's clock is as wrong as that of log0. */
+    private static LogCluster startTwoNodesThatDisagree(Duration error) {
+        LogCluster cluster = createCluster(3);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.getHost("coordinator").setClockOffset(error);
+        cluster.runForMs(2_000);
+        restartNode(cluster, "log0", error);
+        restartNode(cluster, "log1", Duration.ZERO);
+        cluster.runForMs(2_000);
+        for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
+            cluster.getCoordinator().updateShard(shardId, "log0", cluster.getNodeIds(), List.of("log2"));
+        }
+        cluster.runForMs(2_000);
+        return cluster;
+    }
+
+    @Test
+    void earlierClockCountsWhileNoMajorityAgrees() {
+        LogCluster cluster = startTwoNodesThatDisagree(STEP);
+
+        assertAppendTimes(cluster, Duration.ZERO, 15);
+        assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(100);
+    }
+
+    @Test
+    void producersWaitWhileTheEarlierClockIsWrong() {
+        LogCluster cluster = startTwoNodesThatDisagree(STEP.negated());
+        assertThat(produceBatch(cluster, Duration.ZERO).status()).isEqualTo(Status.NOT_LEADER);
+
+        cluster.getHost("log0").setClockOffset(Duration.ZERO);
+        for (int retryCount = 0; produceBatch(cluster, Duration.ZERO).status() != Status.OK; retryCount++) {
+            assertThat(retryCount).isLessThan(150);
+            cluster.runForMs(100);
+        }
+
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+    }
+
+    @Test
+    void sharedStepThatIsReversedLeavesNoAppendTimeInTheFuture() throws Exception {
+        LogCluster cluster = createCluster(3);
+        stepClocks(cluster, 3, STEP);
+        while (produceBatch(cluster, STEP).status() != Status.OK) {
+            cluster.runForMs(100);
+        }
+        stepClocks(cluster, 3, Duration.ZERO);
+        for (int second = 0; second < 60; second++) {
+            produceBatch(cluster, Duration.ZERO);
+            cluster.runForMs(1_000);
+        }
+
+        long errorMs = produceBatch(cluster, Duration.ZERO).appendTimeMs()
+                - cluster.getSimulator().getCurrentTimeMs();
+        KnownIssue.expectFailure(
+                "K2",
+                "append time error",
+                () -> assertThat(errorMs).as("append time error").isLessThan(1_000));
     }
 
     @Test

@@ -107,6 +107,25 @@ class TopicRetentionTest {
     }
 
     @Test
+    void topicLimitDeletesTheOldestBatchesOfWhicheverShard() {
+        setInputLimits(3_000L * BATCH_BYTES, UNLIMITED);
+        for (int round = 0; round < 30; round++) {
+            cluster.produceBatches(0, 100);
+            cluster.produceBatches(2, 100);
+        }
+        cluster.produceBatches(0, 2_000);
+        cluster.runForMs(10_000);
+
+        assertThat(countRecords(INPUT_TOPIC, 0)).isBetween(2_500L, 2_750L);
+        assertThat(countRecords(INPUT_TOPIC, 2)).isBetween(500L, 750L);
+
+        cluster.produceBatches(0, 1_200);
+        cluster.runForMs(10_000);
+        assertThat(countRecords(INPUT_TOPIC, 0)).isEqualTo(3_000);
+        assertThat(countRecords(INPUT_TOPIC, 2)).isZero();
+    }
+
+    @Test
     void partitionLimitAppliesToEachPartitionAlone() {
         setInputLimits(UNLIMITED, 50L * BATCH_BYTES);
         cluster.produceBatches(1, 50);

@@ -2,11 +2,11 @@ package dev.gangway.log.partition;
 
 import java.util.function.IntPredicate;
 
-final class BinarySearch {
+public final class BinarySearch {
     private BinarySearch() {}
 
     /** The first index in [from, to) that satisfies a monotonic condition; {@code to} if none does. */
-    static int findFirstIndex(int from, int to, IntPredicate condition) {
+    public static int findFirstIndex(int from, int to, IntPredicate condition) {
         int low = from;
         int high = to;
         while (low < high) {

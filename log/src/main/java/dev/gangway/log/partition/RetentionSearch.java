@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,12 @@ public final class RetentionSearch {
         this.store = store;
     }
 
-    /** The bytes of the batches of {@code ordinals} in the stored segments, expired ones included. */
-    public long countBytes(int[] ordinals) {
+    /** By segment, the bytes of the batches of {@code ordinals} in it and all later ones, expired ones included. */
+    public long[] countLaterBytes(int[] ordinals) {
         updateByteTotals();
-        return countBytesFrom(0, ordinals);
+        return IntStream.range(0, store.getIndex().getSegments().size())
+                .mapToLong(index -> countBytesFrom(index, ordinals))
+                .toArray();
     }
 
     /** Yields the largest position from which the batches of {@code ordinals} amount to {@code limitBytes}; 0 if none. */

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's log with everything derived from it. An entry changes the {@link ShardState} when it is appended, and
- * the {@link ShardIndex}, in log order, once it is committed. A
- * truncation replaces the whole store.
+ * the {@link ShardIndex}, in log order, once it is committed. A truncation replaces the whole store.
+ *
+ * <p>Entries that are loaded from the files enter the index at once, since their effects would take six times its memory.
+ * Nothing is served, deleted or sealed by that index before they are committed.
  */
 public final class ShardStore {
     private final Environment environment;
@@ -36,6 +38,7 @@ public final class ShardStore {
     private long[][] spareRunArrays = new long[0][];
     private long commitPosition;
     private long tailPosition;
+    private long loadedEndPosition;
 
     private boolean invalidSuffix;
     private boolean writingIndex;
@@ -59,7 +62,7 @@ public final class ShardStore {
         if (Entries.getPosition(entry) > log.getEndPosition() && Entries.getType(entry) == EntryType.SEGMENT_START) {
             skipTo(Entries.getPosition(entry));
         }
-        replayEntry(entry);
+        uncommittedEffects.add(state.applyEntry(entry));
         log.appendEntry(entry);
     }
 
@@ -84,9 +87,11 @@ public final class ShardStore {
         log.flushEntries();
     }
 
-    /** Applies an entry without writing it. */
+    /** Applies an entry that the files hold. */
     void replayEntry(ByteBuf entry) {
-        uncommittedEffects.add(state.applyEntry(entry));
+        EntryEffect effect = state.applyEntry(entry);
+        loadedEndPosition = effect.endPosition();
+        indexEffect(effect);
     }
 
     /**
@@ -123,17 +128,22 @@ public final class ShardStore {
 
     /** Records that a quorum has synced the entries that end at or before {@code position}. */
     public void commitThrough(long position) {
+        commitPosition = Math.max(commitPosition, Math.min(position, loadedEndPosition));
         while (!uncommittedEffects.isEmpty() && uncommittedEffects.getFirst().endPosition() <= position) {
             EntryEffect effect = uncommittedEffects.removeFirst();
             commitPosition = effect.endPosition();
-            if (effect.newSegment() != null) {
-                sealOpenSegment();
-                openSegment = effect.newSegment();
-                openSegment.reuseArrays(spareRunArrays);
-                spareRunArrays = new long[0][];
-            }
-            index.applyEffect(effect);
+            indexEffect(effect);
         }
+    }
+
+    private void indexEffect(EntryEffect effect) {
+        if (effect.newSegment() != null) {
+            sealOpenSegment();
+            openSegment = effect.newSegment();
+            openSegment.reuseArrays(spareRunArrays);
+            spareRunArrays = new long[0][];
+        }
+        index.applyEffect(effect);
     }
 
     private void sealOpenSegment() {
@@ -149,6 +159,9 @@ public final class ShardStore {
      * @param retainedPosition nothing at or after it is deleted
      */
     public void maintainFiles(long retainedPosition) {
+        if (commitPosition < loadedEndPosition) {
+            return;
+        }
         writeNextIndex();
         if (writingIndex && unwrittenSegments.isEmpty()) {
             // A skip has removed the segment whose index is being written.
@@ -248,9 +261,10 @@ public final class ShardStore {
         return commitPosition;
     }
 
-    /** Whether the index has the newest segment and the newest log start. */
+    /** Whether the index has the newest segment and the newest log start, and only committed entries. */
     public boolean isIndexCurrent() {
-        return !index.getSegments().isEmpty()
+        return commitPosition >= loadedEndPosition
+                && !index.getSegments().isEmpty()
                 && state.getLogStart().equals(index.getLogStart())
                 && log.findSegmentBase(log.getEndPosition())
                         == index.getOpenSegment().getBasePosition();

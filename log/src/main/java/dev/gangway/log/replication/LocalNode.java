@@ -19,11 +19,13 @@ public final class LocalNode {
     private final Environment environment;
     private final BackgroundRate copyRate = BackgroundRate.createCopyRate();
     private final BackgroundRate scrubRate = BackgroundRate.createScrubRate();
+    private final LoadPermits loadPermits;
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
 
     public LocalNode(String id, Environment environment) {
         this.id = id;
         this.environment = environment;
+        loadPermits = new LoadPermits(environment.loop());
         incarnation = environment.loop().getRandom().nextLong(1, Long.MAX_VALUE);
     }
 
@@ -78,6 +80,10 @@ public final class LocalNode {
                         && !answeredIds.contains(replicaId)
                         && !shard.abandonedReplicas().contains(replicaId))
                 .toList();
+    }
+
+    LoadPermits getLoadPermits() {
+        return loadPermits;
     }
 
     BackgroundRate getCopyRate() {

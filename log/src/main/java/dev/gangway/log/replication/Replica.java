@@ -254,7 +254,14 @@ public final class Replica implements ShardLog.Listener {
         long acknowledgedPosition =
                 store == null ? 0 : Math.min(limit, store.getLog().getSyncedPosition());
         unloadStore();
-        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, tailRepair, loadedStore -> {
+        LoadPermits permits = node.getLoadPermits();
+        ShardLoader.PeerSource peers = (position, previousTerm, next, callback) -> {
+            // The wait for a peer has no limit.
+            permits.releasePermit(shard.id());
+            tailRepair.fetchEntries(position, previousTerm, next, callback);
+        };
+        ShardLoader newLoader = new ShardLoader(node.getEnvironment(), files, this, peers, loadedStore -> {
+            permits.releasePermit(shard.id());
             loader = null;
             diskError = null;
             store = loadedStore;
@@ -271,13 +278,18 @@ public final class Replica implements ShardLog.Listener {
             notifyChange();
         });
         loader = newLoader;
-        files.drainMutations(() -> newLoader.loadEntries(limit));
+        files.drainMutations(() -> {
+            if (loader == newLoader) {
+                permits.acquirePermit(shard.id(), () -> newLoader.loadEntries(limit));
+            }
+        });
     }
 
     private void unloadStore() {
         endTerm();
         if (loader != null) {
             loader.cancelLoad();
+            node.getLoadPermits().releasePermit(shard.id());
             loader = null;
         }
         tailRepair.close();

@@ -10,5 +10,17 @@ import java.util.List;
  */
 public record SpaceReport(List<Integer> refusedTopicIds, List<TopicSize> topicSizes) {
     /** The bytes of one topic in one shard. */
-    public record TopicSize(int topicId, int shardId, long sizeBytes) {}
+    public record TopicSize(int topicId, int shardId, List<Step> steps) {
+        /** At least {@code sizeBytes} were appended at or after {@code sinceMs}. */
+        public record Step(long sinceMs, long sizeBytes) {}
+
+        /** A lower bound of the bytes that were appended at or after {@code sinceMs}. */
+        public long countBytes(long sinceMs) {
+            return steps.stream()
+                    .filter(step -> step.sinceMs >= sinceMs)
+                    .mapToLong(Step::sizeBytes)
+                    .max()
+                    .orElse(0);
+        }
+    }
 }

@@ -39,9 +39,6 @@ final class LogClock {
     private final AdoptedSteps adoptedSteps;
     private final Map<String, PeerClock> peerClocks = new TreeMap<>();
 
-    /** Whether a second node's clock has agreed with the log's, which a starting node may then rely on. */
-    private boolean confirmed;
-
     private long pendingStepMs;
     private long pendingSinceNs;
     private @Nullable Long sharedNs;
@@ -61,15 +58,12 @@ final class LogClock {
         adoptedSteps.loadSteps();
     }
 
-    void setNodeCount(int nodeCount) {
-        medianClock.setNodeCount(nodeCount);
+    void updateTopology() {
+        medianClock.setTopology(node.getTopology(), node.getId());
+        updateOffset();
     }
 
-    void setCoordinatorTime(long timeMs) {
-        medianClock.setCoordinatorTime(timeMs);
-    }
-
-    /** False until a second node's clock is known, if there is one. */
+    /** See {@link MedianClock#isReady}. */
     boolean isReady() {
         return medianClock.isReady();
     }
@@ -95,7 +89,7 @@ final class LogClock {
         return new ClockReport(
                 voteMs,
                 voteMs + steadyClock.getIgnoredMs(),
-                isReady() && (confirmed || steadyClock.getIgnoredMs() != 0) ? Long.valueOf(getTimeMs()) : null,
+                medianClock.isFinal() ? Long.valueOf(getTimeMs()) : null,
                 isRecent(sharedNs),
                 isRecent(contradictedNs),
                 adoptedSteps.getSteps());
@@ -104,7 +98,7 @@ final class LogClock {
     void addReport(String peerId, long pingSentNs, ClockReport report) {
         long roundTripMs = node.getElapsedMs(pingSentNs);
         Long logClockMs = report.logClockMs();
-        if (!isReady() && logClockMs != null) {
+        if (!medianClock.isFinal() && logClockMs != null) {
             if (SteadyClock.isStep(2 * roundTripMs)) {
                 return;
             }
@@ -114,15 +108,16 @@ final class LogClock {
             if (SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - estimateMs)) {
                 steadyClock.setIgnoredMs(node.getLoop().getCurrentTimeMs() - estimateMs);
             }
+            medianClock.adoptClock(pingSentNs, logClockMs);
+        } else if (medianClock.isFinal() && logClockMs == null) {
+            // The peer has just started, and is about to take over this clock.
+            return;
         }
         if (!SteadyClock.isStep(2 * roundTripMs)) {
             peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
         }
         medianClock.addSample(peerId, pingSentNs, report.voteMs());
-        long timeMs = getTimeMs();
-        adoptedSteps.addSteps(report.adoptedSteps(), timeMs);
-        confirmed |= !SteadyClock.isStep(report.voteMs() - timeMs)
-                && !SteadyClock.isStep(steadyClock.getTimeMs(node.getNanoTime()) - timeMs);
+        adoptedSteps.addSteps(report.adoptedSteps(), getTimeMs());
     }
 
     /** Runs on every tick. */
@@ -152,9 +147,13 @@ final class LogClock {
 
     /**
      * Takes the timestamp of a producer's batch as evidence. Returns false if the batch must wait for the adoption of a
-     * step, before which its records would be {@code future}.
+     * step, or for the confirmation of the clock, before which its records would be {@code future}.
      */
     boolean admitTimestamp(long timestampMs) {
+        return admitDuringStep(timestampMs) && (medianClock.isConfirmed() || timestampMs < getTimeMs() + TOLERANCE_MS);
+    }
+
+    private boolean admitDuringStep(long timestampMs) {
         steadyClock.getTimeMs(node.getNanoTime());
         if (pendingStepMs == 0 && steadyClock.getIgnoredMs() == 0) {
             return true;

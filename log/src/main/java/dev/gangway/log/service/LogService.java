@@ -130,8 +130,6 @@ public final class LogService implements CoordinatorSession.Listener {
         } else if (message instanceof CoordinatorMessage.Refused refusal && refusal.replaced()) {
             shards.closeShards();
             assigned = false;
-        } else if (message instanceof CoordinatorMessage.Heartbeat heartbeat) {
-            services.clock().setCoordinatorTime(heartbeat.wallClockMs());
         }
     }
 
@@ -148,8 +146,7 @@ public final class LogService implements CoordinatorSession.Listener {
             return;
         }
         node.setTopology(topology);
-        services.clock().setNodeCount(topology.nodes().size());
-        services.clock().updateOffset();
+        services.clock().updateTopology();
         services.peers().updatePeers();
         services.faults().updateTopology();
         shards.applyAssignment(assignment);

@@ -45,6 +45,7 @@ final class LogTrimmer {
     private final Supplier<RetentionPolicy> policySupplier;
     private final RetentionSearch search;
     private final Map<Integer, ClockCursor> cursorsByTopicId = new HashMap<>();
+    private final Map<Integer, TopicSizeLimit> sizeLimitsByTopicId = new HashMap<>();
     private List<SpaceReport.TopicSize> topicSizes = List.of();
     private long passStartNs;
     private @Nullable PassTrigger passTrigger;
@@ -124,14 +125,17 @@ final class LogTrimmer {
                             services.clock().subtractElapsedMs(topic.retentionMs()),
                             startSearch(positions, ordinals, nextStep));
             if (topic.retentionBytes() != TopicInfo.UNLIMITED) {
-                sizes.add(new SpaceReport.TopicSize(
-                        topic.id(),
-                        policy.shard().id(),
-                        Math.min(topic.retentionBytes(), search.countBytes(ordinals))));
-                search.findSizePosition(
+                TopicSizeLimit limit =
+                        sizeLimitsByTopicId.computeIfAbsent(topic.id(), topicId -> new TopicSizeLimit(store, search));
+                SpaceReport.TopicSize size =
+                        limit.measureSize(topic, policy.shard().id(), ordinals);
+                sizes.add(size);
+                limit.findPositions(
+                        topic.retentionBytes(),
                         ordinals,
-                        findShardLimitBytes(topic, policy.shard().id()),
-                        startSearch(positions, ordinals, nextStep));
+                        size,
+                        services.findOtherShardSizes(topic.id(), size.shardId()),
+                        () -> startSearch(positions, ordinals, nextStep));
             }
             for (int index = 0;
                     topic.partitionRetentionBytes() != TopicInfo.UNLIMITED && index < ordinals.length;
@@ -143,21 +147,6 @@ final class LogTrimmer {
         }
         topicSizes = sizes;
         finishSearch(nextStep);
-    }
-
-    /** Max-min fairness: the topic's shards below an equal part keep their size, and the others divide the rest. */
-    private long findShardLimitBytes(TopicInfo topic, int shardId) {
-        long[] otherSizes = services.findOtherShardSizes(topic.id(), shardId);
-        Arrays.sort(otherSizes);
-        long remainingBytes = topic.retentionBytes();
-        for (int index = 0; index < otherSizes.length; index++) {
-            long equalPartBytes = remainingBytes / (otherSizes.length + 1 - index);
-            if (otherSizes[index] > equalPartBytes) {
-                return Math.max(1, equalPartBytes);
-            }
-            remainingBytes -= otherSizes[index];
-        }
-        return remainingBytes;
     }
 
     private LongConsumer startSearch(long[] positions, int[] ordinals, Runnable nextStep) {

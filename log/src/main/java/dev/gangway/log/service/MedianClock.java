@@ -1,10 +1,17 @@
 package dev.gangway.log.service;
 
+import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.cluster.LogTopology;
+import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.runtime.EventLoop;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * median if that lies in the interval, or else for the lower bound, which is never ahead of its clock.
  *
  * <p>If an even number of nodes answers, or no peer does, the previous median, carried forward on the monotonic clock,
- * votes too. Before the first median, the coordinator's clock substitutes for it.
+ * votes too.
+ *
+ * <p>After a start, the median is <b>confirmed</b> once most log nodes agree with it, or all that are required, or a peer
+ * passes on a confirmed one. If all required nodes answer and that does not happen, the earliest clock stands in: it
+ * deletes nothing early, and leaves no append time in the future.
  */
 final class MedianClock {
     private static final long NS_PER_MS = 1_000_000;
@@ -26,8 +37,12 @@ final class MedianClock {
     private final SteadyClock localClock;
     private final Map<String, Sample> sampleByPeer = new TreeMap<>();
     private @Nullable Sample previousMedian;
-    private @Nullable Sample coordinatorSample;
+    private Set<String> requiredPeerIds = Set.of();
+    private int nodeCount;
+    private boolean hasShards;
     private boolean singleNode;
+    private boolean confirmed;
+    private boolean ready;
 
     /** A clock that showed at least {@code timeMs}, and at most the uncertainty more, at {@code receivedNs}. */
     private record Sample(long timeMs, long receivedNs, long uncertaintyNs) {
@@ -52,12 +67,36 @@ final class MedianClock {
         this.loop = loop;
     }
 
-    void setNodeCount(int nodeCount) {
+    /** A node is required if it is alive or has a copy, unless the operator has abandoned it. */
+    void setTopology(LogTopology topology, String localId) {
+        nodeCount = topology.nodes().size();
         singleNode = nodeCount <= 1;
+        hasShards = !topology.shards().isEmpty();
+        List<ShardInfo> shards = topology.shards();
+        requiredPeerIds = topology.nodes().stream()
+                .filter(node -> node.alive() || shards.stream().anyMatch(shard -> shard.hasCopy(node.id())))
+                .filter(node -> shards.stream()
+                        .noneMatch(shard -> shard.abandonedReplicas().contains(node.id())))
+                .map(LogNodeInfo::id)
+                .filter(nodeId -> !nodeId.equals(localId))
+                .collect(Collectors.toSet());
     }
 
-    void setCoordinatorTime(long timeMs) {
-        coordinatorSample = new Sample(timeMs, loop.getNanoTime(), 0);
+    /** Before the first shard, no stored time depends on the clock, so nodes that join may still outvote it. */
+    boolean isFinal() {
+        return confirmed && hasShards;
+    }
+
+    boolean isConfirmed() {
+        return confirmed;
+    }
+
+    /** Continues from a peer's final clock, which it read after {@code pingSentNs}. */
+    void adoptClock(long pingSentNs, long timeMs) {
+        sampleByPeer.clear();
+        previousMedian = new Sample(timeMs, loop.getNanoTime(), loop.getNanoTime() - pingSentNs);
+        confirmed = true;
+        ready = true;
     }
 
     /** Keeps the sample with the shorter round trip, unless it is old. */
@@ -70,15 +109,19 @@ final class MedianClock {
                 (old, latest) -> latest.uncertaintyNs <= old.uncertaintyNs || nowNs - old.receivedNs > SAMPLE_REFRESH_NS
                         ? latest
                         : old);
-        if (previousMedian == null) {
+        if (!confirmed) {
             updateOffset();
         }
     }
 
     void updateOffset() {
         long nowNs = loop.getNanoTime();
-        sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
+        if (confirmed) {
+            sampleByPeer.values().removeIf(sample -> nowNs - sample.receivedNs > SAMPLE_EXPIRY_NS);
+        }
         if (singleNode || !sampleByPeer.isEmpty()) {
+            confirmed = isFinal() || hasAgreement(nowNs);
+            ready |= confirmed || sampleByPeer.keySet().containsAll(requiredPeerIds);
             long timeMs = getTimeMs();
             // Storing the same vote again would lose the fraction of a millisecond on every tick.
             if (previousMedian == null || timeMs != previousMedian.getVote(nowNs, Long.MIN_VALUE)) {
@@ -87,20 +130,41 @@ final class MedianClock {
         }
     }
 
-    /** False until a second node's clock is known, if there is one. */
+    private boolean hasAgreement(long nowNs) {
+        long localMs = localClock.getTimeMs(nowNs);
+        long medianMs = findMedianMs(nowNs, localMs);
+        Set<String> agreeingIds = new HashSet<>(sampleByPeer.keySet());
+        sampleByPeer.forEach((peerId, sample) -> {
+            if (SteadyClock.isStep(sample.getVote(nowNs, localMs) - medianMs)) {
+                agreeingIds.remove(peerId);
+            }
+        });
+        boolean agreesLocally = !SteadyClock.isStep(localMs - medianMs);
+        return 2 * (agreeingIds.size() + (agreesLocally ? 1 : 0)) > nodeCount
+                || (agreesLocally && agreeingIds.containsAll(requiredPeerIds));
+    }
+
+    /** False until the median is confirmed, or every required node's clock is known. */
     boolean isReady() {
-        return previousMedian != null;
+        return ready;
     }
 
     /** May decrease; the shard's writer keeps the maximum. */
     long getTimeMs() {
         long nowNs = loop.getNanoTime();
         long localMs = localClock.getTimeMs(nowNs);
+        return confirmed
+                ? findMedianMs(nowNs, localMs)
+                : sampleByPeer.values().stream()
+                        .mapToLong(sample -> sample.getVote(nowNs, localMs))
+                        .reduce(localMs, Math::min);
+    }
+
+    private long findMedianMs(long nowNs, long localMs) {
         if (singleNode) {
             return localMs;
         }
-        Sample tieBreaker = previousMedian != null ? previousMedian : coordinatorSample;
-        long fallbackMs = tieBreaker == null ? Long.MIN_VALUE : tieBreaker.getVote(nowNs, Long.MIN_VALUE);
+        long fallbackMs = previousMedian == null ? Long.MIN_VALUE : previousMedian.getVote(nowNs, Long.MIN_VALUE);
         long[] votes = new long[sampleByPeer.size() + 2];
         int voteCount = 0;
         votes[voteCount++] = localMs;
@@ -110,8 +174,8 @@ final class MedianClock {
 
         if (previousMedian != null && voteCount == 1) {
             return previousMedian.getVote(nowNs, localMs);
-        } else if (tieBreaker != null && voteCount % 2 == 0) {
-            votes[voteCount++] = tieBreaker.getVote(nowNs, localMs);
+        } else if (previousMedian != null && voteCount % 2 == 0) {
+            votes[voteCount++] = previousMedian.getVote(nowNs, localMs);
         }
         Arrays.sort(votes, 0, voteCount);
         return votes[(voteCount - 1) / 2];

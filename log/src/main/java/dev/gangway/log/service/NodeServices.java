@@ -7,6 +7,7 @@ import dev.gangway.log.replication.PeerMonitor;
 import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.runtime.Disk;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
@@ -60,16 +61,15 @@ record NodeServices(
     }
 
     /** The sizes of a topic in its other shards, as far as their leaders answer. */
-    long[] findOtherShardSizes(int topicId, int shardId) {
+    List<SpaceReport.TopicSize> findOtherShardSizes(int topicId, int shardId) {
         return node.getTopology().nodes().stream()
                 .map(info -> info.id().equals(node.getId()) ? budget.getReport() : peers.findSpace(info.id()))
                 .filter(Objects::nonNull)
                 .flatMap(report -> report.topicSizes().stream())
                 .filter(size -> size.topicId() == topicId && size.shardId() != shardId)
-                .collect(Collectors.toMap(SpaceReport.TopicSize::shardId, SpaceReport.TopicSize::sizeBytes, Math::min))
+                .collect(Collectors.toMap(SpaceReport.TopicSize::shardId, size -> size, (first, second) -> first))
                 .values()
                 .stream()
-                .mapToLong(Long::longValue)
-                .toArray();
+                .toList();
     }
 }
