@@ -2,6 +2,7 @@ package dev.gangway.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.runtime.Address;
 import java.util.Collections;
 import java.util.Map;
@@ -15,7 +16,11 @@ import java.util.TreeMap;
  * @param replicaRebuildDelayMs how long a log replica may be down or failed before it is rebuilt on another node
  */
 public record CoordinatorConfig(
-        String nodeId, Map<String, Address> addresses, long epochIntervalMs, long replicaRebuildDelayMs) {
+        String nodeId,
+        Map<String, Address> addresses,
+        long epochIntervalMs,
+        long replicaRebuildDelayMs,
+        TopicLimit topicLimit) {
     /** The engine chooses the interval from the size of the task group. */
     public static final long AUTOMATIC_EPOCH_INTERVAL = 0;
 
@@ -29,6 +34,11 @@ public record CoordinatorConfig(
             throw new IllegalArgumentException("epochIntervalMs=" + epochIntervalMs + " must not be negative");
         }
         addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
+    }
+
+    public CoordinatorConfig(
+            String nodeId, Map<String, Address> addresses, long epochIntervalMs, long replicaRebuildDelayMs) {
+        this(nodeId, addresses, epochIntervalMs, replicaRebuildDelayMs, TopicLimit.DEFAULT);
     }
 
     public CoordinatorConfig(String nodeId, Map<String, Address> addresses) {

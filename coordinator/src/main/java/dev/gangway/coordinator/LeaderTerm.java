@@ -17,6 +17,7 @@ import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStateMachine;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.scheduling.MetadataRepair;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.SwitchSupervisor;
@@ -85,9 +86,10 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
         new ReplicaMover(store, membership).start(clock);
         positions = new PositionRecorder(store);
         positions.start(clock);
-        kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom());
+        kafkaRequests = new KafkaRequestHandler(clock, store, loop.getRandom(), config.topicLimit());
         CoordinatorGroup coordinators = new CoordinatorGroup(config.nodeId(), config.addresses(), log);
-        adminService = new LeaderAdminService(clock, store, membership, executor, scheduler, movePlanner, coordinators);
+        adminService = new LeaderAdminService(
+                clock, store, membership, executor, scheduler, movePlanner, coordinators, config.topicLimit());
         publishedVersion = store.getCommitted().getTopologyVersion();
         if (membership.getWitnesses().findRollback() != null) {
             return;
@@ -96,6 +98,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
                 new Change.BeginTerm(loop.getRandom().nextLong()),
                 new Change.RecordLeader(config.nodeId(), clock.getWallClockMs())));
         store.proposeChanges(ClusterOrigin.planChanges(store.getProposed(), log.getIdentity(), loop.getRandom()));
+        MetadataRepair.repairMetadata(store);
         executor.reconcileExecutions();
     }
 

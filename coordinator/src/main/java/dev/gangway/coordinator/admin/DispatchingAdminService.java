@@ -140,8 +140,8 @@ public final class DispatchingAdminService implements AdminService {
                                 failure instanceof CompletionException ? failure.getCause() : failure);
                     }
                 });
-            } catch (AdminException e) {
-                future.completeExceptionally(e);
+            } catch (RuntimeException e) {
+                future.completeExceptionally(RequestFailures.convertFailure(e));
             }
         });
         return future;

@@ -121,8 +121,7 @@ final class IncidentRecorder {
             conditions.add(new Incident(Kind.LOG_OUTAGE, "", outageStartMs, null, outage));
         }
         for (Job job : store.getCommitted().getJobs()) {
-            Timeliness timeliness =
-                    job.state().hasEnded() ? null : jobReader.describeJob(job).timeliness();
+            Timeliness timeliness = job.state().hasEnded() ? null : findTimeliness(job);
             if (timeliness != null && timeliness.delayedForMs() != null) {
                 conditions.add(new Incident(
                         Kind.DELAYED_RESULTS,
@@ -133,6 +132,16 @@ final class IncidentRecorder {
             }
         }
         return conditions;
+    }
+
+    /** Reading a status changes nothing, so a failure affects only this job's incidents. */
+    private @Nullable Timeliness findTimeliness(Job job) {
+        try {
+            return jobReader.describeJob(job).timeliness();
+        } catch (RuntimeException e) {
+            LOG.error("Cannot describe job {}", job.spec().name(), e);
+            return null;
+        }
     }
 
     /** The detail lists the first causes in their order. Causes that are equal up to their first comma or colon count as one.

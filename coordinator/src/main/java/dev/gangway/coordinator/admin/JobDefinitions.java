@@ -47,7 +47,7 @@ final class JobDefinitions {
         }
         ChainedJobs.requireReadable(transaction.getMetadata(), input);
         if (input.schema() == null) {
-            transaction.addChange(new Change.PutTopic(new Topic(input.info(), 0, OutputSchemas.getInputSchema(spec))));
+            transaction.addChange(new Change.PutTopic(input.replaceSchema(OutputSchemas.getInputSchema(spec))));
         }
         JobDefinitions factory = new JobDefinitions(
                 transaction, jobId, spec, ShardPlacer.createJobShards(transaction, jobId, spec.maxParallelism()));
@@ -103,6 +103,7 @@ final class JobDefinitions {
         List<JobDefinition.RemovedStage> removedStages = new ArrayList<>(old.removedStages());
         removedStages.removeIf(removed -> transaction.getMetadata().findTopic(removed.outputTopicId()) == null);
 
+        List<Change> changelogDeletions = new ArrayList<>();
         for (JobDefinition.Stage stage : old.stages()) {
             if (stage.stageId() != JobSpec.DEDUPLICATE_STAGE_ID
                     && spec.windows().stream().noneMatch(window -> window.stageId() == stage.stageId())) {
@@ -110,7 +111,7 @@ final class JobDefinitions {
                 removedStages.add(describeRemovedStage(job, stage));
                 if (job.fence().pendingSwitch() == null
                         || job.findRunningDefinition().findStage(stage.stageId()) == null) {
-                    transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId()));
+                    changelogDeletions.add(new Change.DeleteTopic(stage.changelogTopicId()));
                 }
             }
         }
@@ -119,6 +120,8 @@ final class JobDefinitions {
             JobDefinition.Stage stage = old.findStage(window.stageId());
             stages.add(stage != null ? stage : factory.addWindowStage(job, window, removedStages));
         }
+        // These follow the new changelogs, because the deletion of a shard's last topic deletes the shard.
+        changelogDeletions.forEach(transaction::addChange);
         return new JobDefinition(
                 spec,
                 old.inputTopicId(),
@@ -173,8 +176,8 @@ final class JobDefinitions {
                     window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
             if (!JobUpdates.hasSameSizes(removed.window(), window)) {
                 Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
-                transaction.addChange(new Change.PutTopic(
-                        new Topic(topic.info(), jobId, OutputSchemas.buildCountSchema(spec, window))));
+                transaction.addChange(
+                        new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
             }
         }
         if (!JobSwitches.hasStarted(job)) {

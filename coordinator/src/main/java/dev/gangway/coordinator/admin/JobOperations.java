@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Submission;
 import dev.gangway.coordinator.metadata.TaskGroup;
@@ -27,7 +28,6 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.Deployment;
-import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
@@ -106,6 +106,7 @@ final class JobOperations {
             return;
         }
         Job job = requireUnendedJob(metadata, update.name());
+        requireReferences(metadata, job);
         if (job.spec().source().mode() != update.source().mode()) {
             throw new AdminException(
                     Kind.INVALID, "source.mode cannot be updated, except to live in a backfill that is FINISHED");
@@ -138,7 +139,7 @@ final class JobOperations {
                 && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
             // 'topic produce' and 'topic consume' need the appended fields too.
             TopicSchema extended = OutputSchemas.getInputSchema(spec);
-            transaction.addChange(new Change.PutTopic(new Topic(input.info(), 0, extended, input.schemaDeclared())));
+            transaction.addChange(new Change.PutTopic(input.replaceSchema(extended)));
             adoptTopicSchema(transaction, input.info().name(), extended);
         }
     }
@@ -175,9 +176,9 @@ final class JobOperations {
         }
         JobDefinition.Stage ids = job.definition().findStage(JobSpec.DEDUPLICATE_STAGE_ID);
         if (schemaChanged && ids != null && ids.outputTopicId() != Deployment.NO_TOPIC) {
-            TopicInfo unique = metadata.getTopic(ids.outputTopicId()).info();
-            transaction.addChange(new Change.PutTopic(new Topic(unique, job.id(), OutputSchemas.getInputSchema(spec))));
-            adoptTopicSchema(transaction, unique.name(), OutputSchemas.getInputSchema(spec));
+            Topic unique = metadata.getTopic(ids.outputTopicId());
+            transaction.addChange(new Change.PutTopic(unique.replaceSchema(OutputSchemas.getInputSchema(spec))));
+            adoptTopicSchema(transaction, unique.info().name(), OutputSchemas.getInputSchema(spec));
         }
         // The order of the windows is that of the fields in a missing_key exception.
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
@@ -258,6 +259,7 @@ final class JobOperations {
 
     void resumeJob(Transaction transaction, String name) {
         Job job = requireUnendedJob(transaction.getMetadata(), name);
+        requireReferences(transaction.getMetadata(), job);
         if (!job.needsSlots()) {
             requireCompleteMembership();
             requireFreeSlots(
@@ -310,6 +312,14 @@ final class JobOperations {
             throw new AdminException(Kind.CONFLICT, "job " + name + " is " + job.state());
         }
         return job;
+    }
+
+    private static void requireReferences(Metadata metadata, Job job) {
+        if (!MetadataInvariants.listMissingReferences(metadata, job).isEmpty()) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "job " + job.spec().name() + " has failed: " + job.attempt().reason());
+        }
     }
 
     /** An update that takes more slots needs all of them; no update may stop a job that runs. */

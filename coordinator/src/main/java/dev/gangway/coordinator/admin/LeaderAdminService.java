@@ -12,6 +12,7 @@ import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.MovePlanner;
 import dev.gangway.coordinator.scheduling.Scheduler;
+import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError.Kind;
@@ -59,7 +60,8 @@ public final class LeaderAdminService implements AdminService {
             JobExecutor executor,
             Scheduler scheduler,
             MovePlanner movePlanner,
-            CoordinatorGroup coordinators) {
+            CoordinatorGroup coordinators,
+            TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
         this.movePlanner = movePlanner;
@@ -70,7 +72,7 @@ public final class LeaderAdminService implements AdminService {
         jobReader = new JobStatusReader(clock, store, membership, executor, movePlanner);
         new IncidentRecorder(clock, store, membership, jobReader).start();
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
-        requests = new RequestExecutor(clock, store, membership, dataLossOperations);
+        requests = new RequestExecutor(clock, store, membership, dataLossOperations, topicLimit);
     }
 
     /** Ends the term. */

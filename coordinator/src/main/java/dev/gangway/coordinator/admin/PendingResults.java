@@ -27,7 +27,7 @@ final class PendingResults {
         return pending.size() >= MAX_PENDING_COUNT;
     }
 
-    /** Completes the future when {@code result} is present or throws an {@link AdminException}. */
+    /** Completes the future when {@code result} is present or throws. */
     <T> CompletableFuture<T> awaitResult(Supplier<Optional<T>> result) {
         Pending<T> entry = new Pending<>(new CompletableFuture<>(), result, clock.getTimeMs() + TIMEOUT_MS);
         if (!tryComplete(entry)) {
@@ -54,8 +54,8 @@ final class PendingResults {
                 throw new AdminException(
                         AdminError.Kind.UNAVAILABLE, "the command has not taken effect within " + TIMEOUT_MS + " ms");
             }
-        } catch (AdminException e) {
-            entry.future().completeExceptionally(e);
+        } catch (RuntimeException e) {
+            entry.future().completeExceptionally(RequestFailures.convertFailure(e));
         }
         return entry.future().isDone();
     }

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
@@ -19,25 +20,29 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies each administrative request once, however often a client repeats it. A request's record is committed in the
  * same command as its changes, and the client gets its result only after that commit.
  */
 final class RequestExecutor {
-    private static final Logger LOG = LoggerFactory.getLogger(RequestExecutor.class);
+
     private static final long POLL_INTERVAL_MS = 20;
 
     private final MetadataStore store;
     private final Membership membership;
     private final DataLossOperations dataLossOperations;
+    private final TopicLimit topicLimit;
     private final PendingResults pendingResults;
 
     RequestExecutor(
-            LeaderClock clock, MetadataStore store, Membership membership, DataLossOperations dataLossOperations) {
+            LeaderClock clock,
+            MetadataStore store,
+            Membership membership,
+            DataLossOperations dataLossOperations,
+            TopicLimit topicLimit) {
         this.store = store;
+        this.topicLimit = topicLimit;
         this.membership = membership;
         this.dataLossOperations = dataLossOperations;
         pendingResults = new PendingResults(clock);
@@ -53,11 +58,9 @@ final class RequestExecutor {
             AdminEndpoint command, AdminRequest request, Consumer<Transaction> decision, Supplier<Optional<T>> result) {
         RequestRecord record = acceptRequest(command, request);
         if (!RequestDigests.checkRetry(store.getProposed(), record)) {
-            Transaction transaction = buildTransaction(decision);
-            if (command != AdminEndpoint.ACCEPT_DATA_LOSS) {
-                requireSafeIds(transaction);
-            }
-            proposeRequest(transaction, record);
+            proposeRequest(
+                    command == AdminEndpoint.ACCEPT_DATA_LOSS ? buildTransaction(decision) : buildTrial(decision),
+                    record);
         }
         return awaitRequest(record, result);
     }
@@ -85,7 +88,7 @@ final class RequestExecutor {
             membership.probeWorkers(() -> {
                 Transaction transaction = decideSubmission(record, decision, result);
                 if (transaction != null) {
-                    proposeRequest(transaction, record);
+                    proposeSubmission(transaction, record, result);
                 }
             });
         }
@@ -95,6 +98,7 @@ final class RequestExecutor {
     /** Returns what {@link #executeRequest} would propose, or refuses as it would. */
     Transaction buildTrial(Consumer<Transaction> decision) {
         Transaction transaction = buildTransaction(decision);
+        topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
         requireSafeIds(transaction);
         return transaction;
     }
@@ -109,14 +113,14 @@ final class RequestExecutor {
             return null;
         }
         try {
-            Transaction transaction = buildTransaction(decision);
+            Transaction transaction = buildTrial(decision);
             dataLossOperations.requireConfirmedMetadata();
             return transaction;
         } catch (AdminException e) {
             if (e.getError().kind() == Kind.UNAVAILABLE) {
                 result.completeExceptionally(e);
             } else {
-                proposeRequest(store.beginTransaction(), record.withRefusal(e.getError()));
+                proposeSubmission(store.beginTransaction(), record.withRefusal(e.getError()), result);
             }
             return null;
         }
@@ -136,6 +140,15 @@ final class RequestExecutor {
     private void proposeRequest(Transaction transaction, RequestRecord record) {
         transaction.addChange(new Change.PutRequest(record));
         store.proposeChanges(transaction.getChanges(), pendingResults::pollResults);
+    }
+
+    /** A record that cannot be stored is refused by every leader, so that refusal needs no commit. */
+    private void proposeSubmission(Transaction transaction, RequestRecord record, CompletableFuture<?> result) {
+        try {
+            proposeRequest(transaction, record);
+        } catch (AdminException e) {
+            result.completeExceptionally(record.refusal() == null ? e : new AdminException(record.refusal()));
+        }
     }
 
     private <T> CompletableFuture<T> awaitRequest(RequestRecord record, Supplier<Optional<T>> result) {
@@ -166,17 +179,15 @@ final class RequestExecutor {
                         && store.getProposed().findTopic(put.topic().info().id()) == null);
     }
 
-    /** A failed decision has changed nothing. Were it to end the process, the client's retries would end the others. */
+    /** A failed decision has changed nothing. */
     private Transaction buildTransaction(Consumer<Transaction> decision) {
         Transaction transaction = store.beginTransaction();
         try {
             decision.accept(transaction);
-            return transaction;
-        } catch (AdminException e) {
-            throw e;
         } catch (RuntimeException e) {
-            LOG.error("An administrative command failed unexpectedly", e);
-            throw new AdminException(Kind.INVALID, "the coordinator cannot process the command: " + e);
+            throw RequestFailures.convertFailure(e);
         }
+        store.checkChanges(transaction.getChanges());
+        return transaction;
     }
 }

@@ -109,11 +109,10 @@ final class ShardLossRecovery {
     /** The shard may continue without a known loss, although a job's workers have read beyond its end. */
     void restartReaders(ShardInfo shard) {
         for (Job job : List.copyOf(metadata.getJobs())) {
+            Topic input = metadata.findTopic(job.definition().inputTopicId());
             if (!job.state().hasEnded()
-                    && metadata.getTopic(job.definition().inputTopicId())
-                            .info()
-                            .shardIds()
-                            .contains(shard.id())) {
+                    && input != null
+                    && input.info().shardIds().contains(shard.id())) {
                 JobTransitions.restartWithoutState(
                         transaction, job, "a replica of input shard " + shard.id() + " was abandoned");
             }

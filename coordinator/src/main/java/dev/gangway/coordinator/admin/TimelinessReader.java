@@ -5,6 +5,7 @@ import dev.gangway.coordinator.execution.AttemptMetrics;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
+import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.protocol.admin.Incident;
@@ -129,7 +130,10 @@ final class TimelinessReader {
 
     /** Empty if the job runs and its shards serve. */
     private String describeFault(Job job, JobStatus.Copy copy) {
-        String outage = job.needsSlots() && membership.getWitnesses().findRollback() == null
+        String outage = job.needsSlots()
+                        && membership.getWitnesses().findRollback() == null
+                        && MetadataInvariants.listMissingReferences(store.getCommitted(), job)
+                                .isEmpty()
                 ? describeOutage(Stream.concat(streamInputShardIds(job), job.definition().listShardIds().stream()))
                 : null;
         String state = copy.state() == JobState.RUNNING

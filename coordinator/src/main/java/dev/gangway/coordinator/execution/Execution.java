@@ -12,6 +12,7 @@ import dev.gangway.protocol.control.NodeMessage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,7 +179,12 @@ public final class Execution {
 
     private void handleError(WorkerSession session, NodeMessage.AttemptFailed error) {
         String workerId = session.getNodeId();
-        String reason = error.reason().substring(0, Math.min(error.reason().length(), MAX_REASON_LENGTH));
+        // A cut within a surrogate pair would leave a string that cannot be stored.
+        String reason = error.reason()
+                .codePoints()
+                .limit(MAX_REASON_LENGTH)
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
         String cause = "worker " + workerId + ": " + reason;
         if (error.fatal()) {
             failAttempt(new AttemptFailure(workerId, cause, true));

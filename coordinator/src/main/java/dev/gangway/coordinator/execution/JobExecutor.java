@@ -6,6 +6,7 @@ import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
@@ -72,7 +73,10 @@ public final class JobExecutor {
             if (previous != null) {
                 previous.stop();
             }
-            if (job.state().occupiesSlots()) {
+            // The first commands of the term fail a job with a missing reference.
+            if (job.state().occupiesSlots()
+                    && MetadataInvariants.listMissingReferences(store.getCommitted(), job)
+                            .isEmpty()) {
                 startExecution(job, previous);
             }
         }

@@ -11,6 +11,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
@@ -199,13 +200,23 @@ public final class SchemaSupervisor {
     private <T> void awaitAnswer(Request request, CompletableFuture<T> answer, BiConsumer<Job, T> handler) {
         var unused = answer.whenComplete((value, error) -> loop.executeTask(() -> clock.scheduleNs(0, () -> {
             Job job = store.getProposed().findJob(request.jobId());
-            if (job != null && error == null) {
-                failures.remove(request);
+            if (job == null || error != null) {
+                retryRequest(request, error == null ? "" : String.valueOf(error.getMessage()));
+                return;
+            }
+            failures.remove(request);
+            try {
                 handler.accept(job, value);
-            } else {
-                failures.put(request, error == null ? "" : String.valueOf(error.getMessage()));
-                clock.scheduleMs(RETRY_DELAY_MS, () -> activeRequests.remove(request));
+            } catch (AdminException e) {
+                retryRequest(
+                        request,
+                        "a valid answer of the schema registry for id=" + request.id() + ": " + e.getMessage());
             }
         })));
+    }
+
+    private void retryRequest(Request request, String cause) {
+        failures.put(request, cause);
+        clock.scheduleMs(RETRY_DELAY_MS, () -> activeRequests.remove(request));
     }
 }

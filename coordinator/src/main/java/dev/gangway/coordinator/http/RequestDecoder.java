@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -54,7 +56,9 @@ final class RequestDecoder {
         if (value == null) {
             throw new AdminException(AdminError.Kind.INVALID, path + " is missing");
         }
-        if (value instanceof List<?> elements) {
+        if (value instanceof String text && !UTF_8.newEncoder().canEncode(text)) {
+            throw new AdminException(AdminError.Kind.INVALID, path + " has an unpaired UTF-16 surrogate");
+        } else if (value instanceof List<?> elements) {
             for (Object element : elements) {
                 checkPresent(element, path + "[]");
             }

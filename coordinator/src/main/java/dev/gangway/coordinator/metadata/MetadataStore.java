@@ -1,8 +1,11 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +58,57 @@ public final class MetadataStore {
         }
     }
 
-    /** Proposes {@code changes} as one command. {@code onCommit} never runs if the term ends first. */
+    /**
+     * Proposes {@code changes} as one command. {@code onCommit} never runs if the term ends first.
+     *
+     * @throws AdminException as {@link #checkChanges} does; nothing has changed then
+     */
     public void proposeChanges(List<Change> changes, Runnable onCommit) {
         Command command = new Command(random.nextLong(), proposed.getLastCommandId(), changes);
+        byte[] bytes = encodeCheckedCommand(command);
         proposed.applyCommand(command);
         pendingCommands.add(new PendingCommand(command.id(), onCommit));
-        log.appendCommand(MetadataCodec.encodeValue(command));
+        log.appendCommand(bytes);
+    }
+
+    /** Throws {@code INVALID} if {@code changes} cannot be stored or replayed, or add a violation of the invariants. */
+    public void checkChanges(List<Change> changes) {
+        encodeCheckedCommand(new Command(0, proposed.getLastCommandId(), changes));
+    }
+
+    private byte[] encodeCheckedCommand(Command command) {
+        byte[] bytes;
+        Metadata result;
+        try {
+            bytes = MetadataCodec.encodeValue(command);
+            if (command.changes().stream().allMatch(MetadataStore::isProgress)) {
+                return bytes;
+            }
+            result = new Metadata(proposed.toSnapshot());
+            result.applyCommand(MetadataCodec.decodeValue(bytes, Command.class));
+        } catch (RuntimeException e) {
+            throw new AdminException(AdminError.Kind.INVALID, "the command cannot be stored: " + e);
+        }
+        Set<String> violations = MetadataInvariants.listViolations(result);
+        // The end of a rollback adopts what was committed before. The term that follows it repairs any violation.
+        if (!violations.isEmpty() && command.changes().stream().noneMatch(Change.EndRollback.class::isInstance)) {
+            violations.removeAll(MetadataInvariants.listViolations(proposed));
+            if (!violations.isEmpty()) {
+                throw new AdminException(
+                        AdminError.Kind.INVALID,
+                        "the command is refused: " + violations.iterator().next());
+            }
+        }
+        return bytes;
+    }
+
+    /** These changes are frequent, and affect no reference between jobs, topics and shards. */
+    private static boolean isProgress(Change change) {
+        return change instanceof Change.CommitEpoch
+                || change instanceof Change.PublishWatermark
+                || change instanceof Change.PutShardPositions
+                || change instanceof Change.CommitOffsets
+                || change instanceof Change.PutGroupMembership;
     }
 
     /** Returns the callback of a command that has just been committed, or null if another term proposed it. */

@@ -17,4 +17,12 @@ public record Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema, bo
     public Topic(TopicInfo info, long jobId, @Nullable TopicSchema schema) {
         this(info, jobId, schema, false);
     }
+
+    public Topic replaceInfo(TopicInfo newInfo) {
+        return new Topic(newInfo, jobId, schema, schemaDeclared);
+    }
+
+    public Topic replaceSchema(@Nullable TopicSchema newSchema) {
+        return new Topic(info, jobId, newSchema, schemaDeclared);
+    }
 }

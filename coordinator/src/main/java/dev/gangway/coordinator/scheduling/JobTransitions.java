@@ -63,18 +63,39 @@ public final class JobTransitions {
         Job job = metadata.getJob(submission.jobId());
         transaction.addChange(new Change.PutSubmission(
                 new Submission(job.id(), submission.request().withRefusal(refusal), submission.setsInputSchema())));
+        endReaders(transaction, job, refusal);
         stopJob(transaction, job, JobState.CANCELED, refusal.message());
         List.copyOf(metadata.getTopics()).stream()
                 .filter(topic -> topic.jobId() == job.id())
                 .forEach(topic -> transaction.addChange(
                         new Change.DeleteTopic(topic.info().id())));
         int inputTopicId = job.definition().inputTopicId();
+        Topic input = metadata.getTopic(inputTopicId);
         if (submission.setsInputSchema()
+                && !input.schemaDeclared()
                 && metadata.getJobs().stream()
                         .noneMatch(other ->
                                 other.id() != job.id() && other.definition().inputTopicId() == inputTopicId)) {
-            transaction.addChange(new Change.PutTopic(
-                    new Topic(metadata.getTopic(inputTopicId).info(), 0, null)));
+            transaction.addChange(new Change.PutTopic(input.replaceSchema(null)));
+        }
+    }
+
+    /** A withdrawn job has written no row, so its readers have no results to lose. */
+    private static void endReaders(Transaction transaction, Job writer, AdminError refusal) {
+        Metadata metadata = transaction.getMetadata();
+        for (Job candidate : metadata.getJobs()) {
+            Job reader = metadata.findJob(candidate.id());
+            Topic input = metadata.findTopic(candidate.definition().inputTopicId());
+            if (reader == null || reader.state().hasEnded() || input == null || input.jobId() != writer.id()) {
+                continue;
+            }
+            String reason = "the writer of input topic " + input.info().name() + " was withdrawn: " + refusal.message();
+            Submission submission = metadata.getRequests().findSubmission(reader.id());
+            if (submission == null) {
+                stopJob(transaction, reader, JobState.CANCELED, reason);
+            } else {
+                withdrawJob(transaction, submission, new AdminError(refusal.kind(), reason, null));
+            }
         }
     }
 

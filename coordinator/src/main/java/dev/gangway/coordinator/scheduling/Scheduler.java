@@ -58,6 +58,7 @@ public final class Scheduler {
     private final JobExecutor executor;
     private final WorkerPool pool;
     private final CopyLags copyLags;
+    private final JobSteps steps;
 
     public Scheduler(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -66,6 +67,7 @@ public final class Scheduler {
         this.executor = executor;
         pool = new WorkerPool(membership);
         copyLags = new CopyLags(clock);
+        steps = new JobSteps(store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
 
@@ -168,9 +170,12 @@ public final class Scheduler {
 
     private void withdrawJob(Submission submission, AdminError.Kind kind, String message) {
         LOG.info("Withdrawing a submission: {}", message);
-        Transaction transaction = store.beginTransaction();
-        JobTransitions.withdrawJob(transaction, submission, new AdminError(kind, message, null));
-        store.proposeChanges(transaction.getChanges(), this::deleteWithdrawnJobs);
+        steps.proposeStep(
+                submission.jobId(),
+                "withdraw",
+                () -> transaction ->
+                        JobTransitions.withdrawJob(transaction, submission, new AdminError(kind, message, null)),
+                this::deleteWithdrawnJobs);
     }
 
     /** This is a command of its own, because a job's execution ends only when its cancellation is committed. */
@@ -204,9 +209,11 @@ public final class Scheduler {
 
     private void stopJob(Job job, JobState state, String reason) {
         LOG.info("Job {} is {}: {}", job.spec().name(), state, reason);
-        Transaction transaction = store.beginTransaction();
-        JobTransitions.stopJob(transaction, job, state, reason);
-        store.proposeChanges(transaction.getChanges());
+        steps.proposeStep(
+                job.id(),
+                "stop",
+                () -> transaction -> JobTransitions.stopJob(transaction, job, state, reason),
+                () -> {});
     }
 
     /** A job fails only if every copy with tasks has failed in a way that a restart does not cure. */

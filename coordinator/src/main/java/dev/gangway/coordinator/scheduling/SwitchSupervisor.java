@@ -10,6 +10,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.shard.ShardHealth;
@@ -40,6 +41,7 @@ public final class SwitchSupervisor {
     private final Scheduler scheduler;
     private final ShardHealth health;
     private final Membership membership;
+    private final JobSteps steps;
 
     public SwitchSupervisor(
             LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor, Scheduler scheduler) {
@@ -49,6 +51,7 @@ public final class SwitchSupervisor {
         this.executor = executor;
         this.scheduler = scheduler;
         health = new ShardHealth(membership);
+        steps = new JobSteps(store);
         clock.schedulePeriodicTask(
                 CHECK_INTERVAL_MS, () -> store.getProposed().getJobs().forEach(job -> superviseJob(job.id())));
     }
@@ -63,21 +66,15 @@ public final class SwitchSupervisor {
     }
 
     private void superviseJob(long jobId) {
-        proposeStep(jobId, this::superviseFence);
-        proposeStep(jobId, this::superviseSwitch);
-        proposeStep(jobId, this::superviseFill);
+        proposeStep(jobId, "fence", this::superviseFence);
+        proposeStep(jobId, "switch", this::superviseSwitch);
+        proposeStep(jobId, "fill", this::superviseFill);
     }
 
     /** {@code decision} gets the newest copy, since its commit is where the next attempts start. */
-    private void proposeStep(long jobId, Function<Job, @Nullable Consumer<Transaction>> decision) {
-        Job job = store.getProposed().findJob(jobId);
-        Consumer<Transaction> step =
-                job == null ? null : decision.apply(store.getProposed().findNewestCopy(job));
-        if (step != null) {
-            Transaction transaction = store.beginTransaction();
-            step.accept(transaction);
-            store.proposeChanges(transaction.getChanges());
-        }
+    private void proposeStep(long jobId, String name, Function<Job, @Nullable Consumer<Transaction>> decision) {
+        Metadata metadata = store.getProposed();
+        steps.proposeStep(jobId, name, () -> decision.apply(metadata.findNewestCopy(metadata.getJob(jobId))), () -> {});
     }
 
     /** A job of an earlier release has no fence, and one that was restored from a backup may have an outdated one. */

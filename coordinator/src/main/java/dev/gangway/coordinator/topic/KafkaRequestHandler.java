@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.topic;
 
+import dev.gangway.coordinator.admin.RequestFailures;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
@@ -40,12 +41,14 @@ public final class KafkaRequestHandler {
 
     private final LeaderClock clock;
     private final MetadataStore store;
+    private final TopicLimit topicLimit;
     private final ChangeFence fence;
     private List<Integer> knownTopicIds;
 
-    public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random) {
+    public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
+        this.topicLimit = topicLimit;
         fence = new ChangeFence(random.nextLong(1, Long.MAX_VALUE / 2));
         knownTopicIds = listTopicIds();
     }
@@ -125,7 +128,8 @@ public final class KafkaRequestHandler {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
             store.proposeChanges(decision.get(), () -> session.sendMessage(result.get()));
-        } catch (AdminException e) {
+        } catch (RuntimeException failure) {
+            AdminException e = RequestFailures.convertFailure(failure);
             Reply.Status status =
                     switch (e.getError().kind()) {
                         case CONFLICT -> Reply.Status.ALREADY_EXISTS;
@@ -149,6 +153,7 @@ public final class KafkaRequestHandler {
                         null,
                         null),
                 request.retentionBytes() <= 0 ? null : request.retentionBytes());
+        topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
         return request.validateOnly() ? List.of() : transaction.getChanges();
     }
 

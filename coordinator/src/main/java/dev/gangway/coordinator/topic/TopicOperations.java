@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Validates changes of topics and adds them to a transaction. A refusal is an {@link AdminException}. */
 public final class TopicOperations {
     private static final int MAX_PARTITION_COUNT = 4096;
-    private static final int MAX_TOPIC_COUNT = 1000;
 
     private TopicOperations() {}
 
@@ -68,10 +67,6 @@ public final class TopicOperations {
             List<Integer> shardIds,
             long jobId,
             @Nullable TopicSchema schema) {
-        if (transaction.getMetadata().getTopics().size() >= MAX_TOPIC_COUNT) {
-            throw new AdminException(
-                    Kind.INVALID, "the cluster has reached its limit of " + MAX_TOPIC_COUNT + " topics and changelogs");
-        }
         int topicId = transaction.getMetadata().getNextTopicId();
         TopicInfo info = new TopicInfo(
                 topicId, name, kind, partitionCount, shardIds, Topic.DEFAULT_RETENTION_MS, TopicInfo.UNLIMITED);

@@ -1,5 +1,7 @@
 package dev.gangway.protocol.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -135,6 +137,9 @@ final class YamlField {
 
     private String readScalar(String expected) {
         if (node instanceof ScalarNode scalar && !Tag.NULL.equals(node.getTag())) {
+            if (!UTF_8.newEncoder().canEncode(scalar.getValue())) {
+                throw createFailure("an escape sequence gives an unpaired UTF-16 surrogate");
+            }
             return scalar.getValue();
         }
         throw createTypeFailure(expected);
