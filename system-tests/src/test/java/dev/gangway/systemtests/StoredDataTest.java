@@ -5,7 +5,6 @@ import static dev.gangway.systemtests.support.TestJob.EXCEPTIONS;
 import static dev.gangway.systemtests.support.TestJob.UNIQUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.CountRow;
 import dev.gangway.systemtests.support.Event;
 import dev.gangway.systemtests.support.EventProducer;
@@ -27,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Data survives a stop and an upgrade. {@code system-tests/create-stored-data} describes the fixture's content. */
 class StoredDataTest {
-    private static final String FIXTURE_DIRECTORY = "system-tests/src/test/resources/";
+
     private static final int UNKNOWN_VERSION = 99;
 
     @RegisterExtension
@@ -61,15 +60,7 @@ class StoredDataTest {
     })
     void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName, int expectedLateCount) throws Exception {
         cluster.stopCluster();
-        TestCluster.deleteDirectory(cluster.getDirectory().resolve("data"));
-        Command.runProgram(
-                        "tar",
-                        "-xzf",
-                        FIXTURE_DIRECTORY + fixtureName,
-                        "--no-same-owner",
-                        "-C",
-                        cluster.getDirectory().toString())
-                .requireExitCode(0);
+        cluster.replaceData(fixtureName);
         cluster.startCluster("");
         TestJob job = cluster.defineJob("stored");
         job.waitForState("SUSPENDED", 0);

@@ -95,6 +95,19 @@ public final class TestCluster implements BeforeAllCallback, AfterEachCallback, 
         return directory;
     }
 
+    /** Replaces the data directories of the stopped cluster with an archive in the test resources. */
+    public void replaceData(String fixtureName) throws IOException {
+        deleteDirectory(getDirectory().resolve("data"));
+        Command.runProgram(
+                        "tar",
+                        "-xzf",
+                        "system-tests/src/test/resources/" + fixtureName,
+                        "--no-same-owner",
+                        "-C",
+                        getDirectory().toString())
+                .requireExitCode(0);
+    }
+
     public KafkaClients getClients() {
         return clients;
     }
