@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.coordinator.fixtures.JobSpecs;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.cluster.RecordCounts;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
+import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.runtime.Address;
 import java.util.ArrayList;
@@ -104,7 +107,23 @@ class MetadataStateMachineTest {
                 0,
                 List.of(),
                 false);
-        stateMachine.applyCommand(proposeChanges(new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
+        stateMachine.applyCommand(proposeChanges(
+                createTopic(1), createTopic(2), new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
+    }
+
+    private static Change createTopic(int id) {
+        return new Change.PutTopic(new Topic(
+                new TopicInfo(id, "topic-" + id, TopicKind.INPUT, 1, List.of(), 1, TopicInfo.UNLIMITED), 0, null));
+    }
+
+    @Test
+    void commandThatLeavesAMissingReferenceIsRefusedAndChangesNothing() {
+        Snapshot before = terms.get(0).getProposed().toSnapshot();
+        assertThatThrownBy(() -> proposeChanges(createTopic(3), new Change.DeleteTopic(1)))
+                .isInstanceOf(AdminException.class)
+                .hasMessageContaining("job job needs input topic input");
+        assertThat(terms.get(0).getProposed().toSnapshot()).isEqualTo(before);
+        assertThat(appended).hasSize(1);
     }
 
     @Test
