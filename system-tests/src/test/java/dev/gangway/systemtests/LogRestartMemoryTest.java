@@ -3,7 +3,9 @@ package dev.gangway.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.systemtests.support.TestCluster;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -14,26 +16,17 @@ class LogRestartMemoryTest {
     static final TestCluster CLUSTER =
             new TestCluster("--workers=1 --slots=1 --log-nodes=1 --coordinators=1 --log-heap=256m");
 
+    private static final int RECORD_COUNT = 30;
+
     @Test
     void restartsWithManyShards() throws Exception {
-        storeAndRestart("large", 32, 1, 20, 500_000);
-    }
-
-    @Test
-    void restartsAfterManySmallBatches() throws Exception {
-        storeAndRestart("small", 4, 200, 2_000, 1);
-    }
-
-    /** Each record is a batch. */
-    private static void storeAndRestart(
-            String prefix, int topicCount, int partitionCount, int recordsPerPartition, int valueBytes)
-            throws Exception {
-        try (var producer = CLUSTER.getClients().createProducer(Map.of("batch.size", 0, "linger.ms", 0))) {
-            for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
-                CLUSTER.getClients().createTopic(prefix + topicIndex, partitionCount);
-                for (int index = 0; index < partitionCount * recordsPerPartition; index++) {
-                    var unused = producer.send(new ProducerRecord<>(
-                            prefix + topicIndex, index % partitionCount, null, new byte[valueBytes]));
+        List<String> topics =
+                IntStream.range(0, 48).mapToObj(index -> "topic-" + index).toList();
+        try (var producer = CLUSTER.getClients().createProducer(Map.of())) {
+            for (String topic : topics) {
+                CLUSTER.getClients().createTopic(topic, 1);
+                for (int index = 0; index < RECORD_COUNT; index++) {
+                    var unused = producer.send(new ProducerRecord<>(topic, new byte[500_000]));
                 }
             }
         }
@@ -41,9 +34,6 @@ class LogRestartMemoryTest {
 
         CLUSTER.startCluster("");
 
-        for (int topicIndex = 0; topicIndex < topicCount; topicIndex++) {
-            assertThat(CLUSTER.getClients().sumEndOffsets(prefix + topicIndex))
-                    .isEqualTo((long) partitionCount * recordsPerPartition);
-        }
+        assertThat(topics).allMatch(topic -> CLUSTER.getClients().sumEndOffsets(topic) == RECORD_COUNT);
     }
 }

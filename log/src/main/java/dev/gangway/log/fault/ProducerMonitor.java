@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  *
  * <p>A producer <em>covers</em> the shard while it has appended to every partition within {@code LONG_GAP_MS}. It is
  * <em>irregular</em> if it keeps appending without covering the shard for long enough that every reader knows it.
+ *
+ * <p>A <em>run</em> is a producer's appends to one partition without a gap above {@code LONG_GAP_MS}. A sticky partitioner ends
+ * its run after {@code batch.size} bytes. A producer with a far longer one is dedicated to that partition.
  */
 public final class ProducerMonitor {
     private static final long NEW_PRODUCER_GRACE_MS = 1_000;
@@ -32,6 +35,10 @@ public final class ProducerMonitor {
     private static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
 
     private static final long MAX_IRREGULAR_MEMORY_MS = 60_000;
+    /** Four times the default {@code batch.size} of Java clients. */
+    private static final int MIN_DEDICATED_RUN_BYTES = 64 << 10;
+
+    private static final int MAX_DEDICATED_RUN_BYTES = 8 << 20;
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -61,6 +68,7 @@ public final class ProducerMonitor {
     private static final class Producer {
         final long id;
         final long[] appendTimesMs;
+        final int[] runBytes;
         final RateLimiter pauseLimiter = new RateLimiter(1000, 5);
         /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
         long oldestAppendMs;
@@ -76,12 +84,26 @@ public final class ProducerMonitor {
         long irregularAfterMs;
         long irregularSinceMs = NEVER;
         long connectionId;
+        int dedicatedRunBytes = MIN_DEDICATED_RUN_BYTES;
         boolean continuous;
 
         Producer(long id, int partitionCount, long irregularAfterMs) {
             this.id = id;
             appendTimesMs = new long[partitionCount];
+            runBytes = new int[partitionCount];
             this.irregularAfterMs = irregularAfterMs;
+        }
+
+        /** Precedes {@link #recordAppend}, and returns whether the producer is dedicated to the partition. */
+        boolean extendRun(int partitionIndex, int batchBytes, long timeMs) {
+            if (lastAppendMs - appendTimesMs[partitionIndex] > LONG_GAP_MS) {
+                // It had moved on to other partitions, so it may be sticky with a larger batch.size.
+                dedicatedRunBytes =
+                        Math.min(MAX_DEDICATED_RUN_BYTES, Math.max(dedicatedRunBytes, 4 * runBytes[partitionIndex]));
+            }
+            int earlierBytes = timeMs - appendTimesMs[partitionIndex] > LONG_GAP_MS ? 0 : runBytes[partitionIndex];
+            runBytes[partitionIndex] = Math.min(MAX_DEDICATED_RUN_BYTES, earlierBytes + batchBytes);
+            return earlierBytes >= dedicatedRunBytes;
         }
 
         /** Returns whether the producer covers the shard. */
@@ -151,13 +173,15 @@ public final class ProducerMonitor {
      *
      * @param baseSequence positive if the producer has appended to the partition before
      */
-    public int recordAppend(long producerId, int baseSequence, long connectionId, int partition, long timeMs) {
+    public int recordAppend(
+            long producerId, int baseSequence, long connectionId, int partition, int batchBytes, long timeMs) {
         Producer producer = producers.get(producerId);
         if (producer == null) {
             long graceMs = baseSequence > 0 ? KNOWN_PRODUCER_GRACE_MS : NEW_PRODUCER_GRACE_MS;
             producer = new Producer(producerId, partitionCount, timeMs + graceMs);
             producers.put(producerId, producer);
         }
+        boolean dedicated = producer.extendRun(partition - firstPartition, batchBytes, timeMs);
         boolean covering = producer.recordAppend(partition - firstPartition, timeMs);
         producer.connectionId = connectionId;
         if (!covering && timeMs > producer.irregularAfterMs) {
@@ -173,7 +197,7 @@ public final class ProducerMonitor {
         }
         return RecordBatches.FAULT_REPORTS_FLAG
                 | RecordBatches.READ_CLOCK_FLAG
-                | (covering ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
+                | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
     }
 

@@ -173,7 +173,8 @@ final class InputWriter {
                         & ~(RecordBatches.LEADER_FLAGS | RecordBatches.EXPECTED_OFFSET_FLAG))
                 | RecordBatches.LOG_APPEND_TIME_FLAG;
         int baseSequence = entry.getInt(index + RecordBatches.BASE_SEQUENCE_OFFSET);
-        attributes |= producers.recordAppend(producerId, baseSequence, connectionId, partition, timeMs);
+        attributes |= producers.recordAppend(
+                producerId, baseSequence, connectionId, partition, batch.data().readableBytes(), timeMs);
         entry.setLong(index + RecordBatches.BASE_OFFSET_OFFSET, baseOffset);
         entry.setInt(index + RecordBatches.LEADER_EPOCH_OFFSET, StoredBatchReader.NO_LEADER_EPOCH);
         entry.setShort(index + RecordBatches.ATTRIBUTES_OFFSET, attributes);

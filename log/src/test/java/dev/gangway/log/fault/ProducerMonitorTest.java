@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.log.RecordBatches;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,9 +21,37 @@ class ProducerMonitorTest {
         ProducerMonitor monitor =
                 new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, 2, List.of(1), 0, 0), 1);
         for (int index = 0; index <= burstCount; index++) {
-            monitor.recordAppend(7, index, 1, 0, START_MS + 1000L * index);
-            monitor.recordAppend(7, index, 1, 1, START_MS + 1000L * index);
+            monitor.recordAppend(7, index, 1, 0, 100, START_MS + 1000L * index);
+            monitor.recordAppend(7, index, 1, 1, 100, START_MS + 1000L * index);
         }
         assertThat(monitor.pollIrregularForMs()).isEqualTo(expectedMs);
+    }
+
+    /** Returns the flagged batches of each visit. The producer sends 100 bytes every millisecond, to one partition at a time. */
+    private static List<Integer> countFlaggedBatches(int visitBytes, int visitCount) {
+        ProducerMonitor monitor =
+                new ProducerMonitor(new TopicInfo(1, "input", TopicKind.INPUT, 4, List.of(1), 0, 0), 1);
+        List<Integer> counts = new ArrayList<>();
+        long timeMs = START_MS;
+        for (int visit = 0; visit < visitCount; visit++) {
+            int count = 0;
+            for (int index = 0; index < visitBytes / 100; index++) {
+                int flags = monitor.recordAppend(7, 1, 1, visit % 2, 100, timeMs++);
+                count += (flags & RecordBatches.ALL_PARTITIONS_FLAG) == 0 ? 0 : 1;
+            }
+            counts.add(count);
+        }
+        return counts;
+    }
+
+    @Test
+    void flagsProducerThatStaysOnOnePartitionButNotAStickyOne() {
+        assertThat(countFlaggedBatches(200_000, 1).get(0)).isGreaterThan(1_300);
+        assertThat(countFlaggedBatches(32 << 10, 20)).containsOnly(0);
+    }
+
+    @Test
+    void learnsTheLargerBatchSizeOfAStickyProducer() {
+        assertThat(countFlaggedBatches(1 << 20, 6)).endsWith(0, 0, 0, 0);
     }
 }

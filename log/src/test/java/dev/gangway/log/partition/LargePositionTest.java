@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +71,32 @@ class LargePositionTest implements ShardLog.Listener {
                 .containsExactlyElementsOf(
                         LongStream.range(1, BATCH_COUNT).boxed().toList());
         assertThat(readBatches(reloaded, boundary).get(0).baseOffset()).isBetween(boundary - 2, boundary);
+    }
+
+    /** The effects of small batches that waited for their commit would take several times the memory of the index. */
+    @Test
+    void loadedEntriesEnterTheIndexAtOnceButSealNothingBeforeTheirCommit() throws IOException {
+        SimulatedHost loadingHost = simulator.addHost("loading");
+        ShardStore store = loadStore(loadingHost.start());
+        appendEntry(store, createFirstSnapshot(5), 0, 1);
+        ByteBuf snapshot = allocateEntry(EntryType.SEGMENT_START);
+        store.getState().writeSnapshot(snapshot);
+        appendEntry(store, snapshot, store.getLog().getEndPosition(), 1);
+        simulator.runFor(Duration.ofSeconds(1));
+        loadingHost.cutPower();
+
+        ShardStore reloaded = loadStore(loadingHost.start());
+        reloaded.maintainFiles(0);
+        simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(reloaded.getIndex().getSegments()).hasSize(2);
+        assertThat(reloaded.isIndexCurrent()).isFalse();
+        assertThat(loadingHost.getDisk().listFiles()).noneMatch(path -> path.endsWith("/index"));
+
+        reloaded.commitThrough(Long.MAX_VALUE);
+        reloaded.maintainFiles(0);
+        simulator.runFor(Duration.ofSeconds(1));
+        assertThat(loadingHost.getDisk().listFiles()).anyMatch(path -> path.endsWith("/index"));
     }
 
     @Override

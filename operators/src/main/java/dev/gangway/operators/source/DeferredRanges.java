@@ -11,6 +11,9 @@ final class DeferredRanges {
     /** A range grows to this fraction of the deferred bytes, so the range count is logarithmic in a large backlog. */
     private static final int RANGE_SIZE_DIVISOR = 1024;
 
+    /** Each range keeps a checkpoint, which grows with the partition's producers. */
+    private static final int MIN_BYTES_PER_STATE_BYTE = 64;
+
     private final TreeMap<Long, DeferredRange> rangesByOffset = new TreeMap<>();
     private final long minRangeBytes;
 
@@ -28,14 +31,17 @@ final class DeferredRanges {
 
     /** The range for the records of the batch at which {@code state} stands. {@link #finishBatch} must follow. */
     DeferredRange startBatch(PartitionState state) {
-        if (openRange == null
-                || openRange.endOffset != state.nextOffset
-                || openRange.byteCount >= Math.max(minRangeBytes, byteCount / RANGE_SIZE_DIVISOR)) {
+        if (openRange == null || openRange.endOffset != state.nextOffset || isFull(openRange)) {
             openRange = new DeferredRange(state.createCheckpoint());
         }
         byteCount -= openRange.byteCount;
         recordCount -= openRange.recordCount;
         return openRange;
+    }
+
+    private boolean isFull(DeferredRange range) {
+        return range.byteCount >= Math.max(minRangeBytes, byteCount / RANGE_SIZE_DIVISOR)
+                && range.byteCount >= (long) MIN_BYTES_PER_STATE_BYTE * range.start.state().length;
     }
 
     /** A range begins with the first batch that has a deferred record. */

@@ -45,7 +45,7 @@ class ProducerSlowdownTest {
                         .as("watermark at index=%d", index)
                         .isLessThanOrEqualTo(previousEventTimeMs - SourceJobs.DISORDER_MS);
             }
-            int flags = monitor.recordAppend(PRODUCER_ID, 1, 1, partition, appendTimeMs);
+            int flags = monitor.recordAppend(PRODUCER_ID, 1, 1, partition, 100, appendTimeMs);
             batch.resetSummary(PRODUCER_ID, appendTimeMs, 1, flags);
             batch.addEventTime(eventTimeMs, watermark.getWatermark());
             watermark.observeBatch(batch);

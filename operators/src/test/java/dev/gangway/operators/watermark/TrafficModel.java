@@ -9,6 +9,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
+import dev.gangway.protocol.log.RecordBatches;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -139,7 +140,13 @@ record TrafficModel(
 
         void appendBatch(int producerId, int partition, int baseSequence, List<Long> eventTimesMs) {
             int flags = leaders.get(topic.findShardId(partition))
-                    .recordAppend(producerId, baseSequence, producerId, partition, clockMs);
+                    .recordAppend(
+                            producerId,
+                            baseSequence,
+                            producerId,
+                            partition,
+                            RecordBatches.HEADER_BYTES + 50 * eventTimesMs.size(),
+                            clockMs);
             PartitionWatermark watermark = watermarks.get(partition);
             watermark.advanceClock(clockMs);
             summary.resetSummary(producerId, clockMs, baseSequence, flags);

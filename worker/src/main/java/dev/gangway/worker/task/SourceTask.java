@@ -38,8 +38,11 @@ final class SourceTask {
     /** A source that the log has answered this recently is not what stalls the job. */
     private static final long RECENT_RESPONSE_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A restart replays at most this many epochs more, and a commit record is this many times smaller. */
-    private static final int CHECKPOINT_INTERVAL_EPOCHS = 2;
+    /** A restart replays up to this many epochs more, and a commit record is this many times smaller. */
+    private static final int MIN_CHECKPOINT_INTERVAL_EPOCHS = 2;
+
+    /** The average for one partition. A checkpoint grows with the partition's producers, and is then renewed less often. */
+    private static final int CHECKPOINT_BYTES_PER_EPOCH = 512;
 
     private static final long SCHEMA_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -164,11 +167,20 @@ final class SourceTask {
     List<SourceCheckpoint> takeCheckpoints(long watermark, long epoch) {
         List<SourceCheckpoint> checkpoints = new ArrayList<>();
         for (InputPartition partition : partitions) {
-            if (!startCommitted || (epoch + partition.getIndex()) % CHECKPOINT_INTERVAL_EPOCHS == 0) {
-                checkpoints.add(partition.getReader().takeCheckpoint(watermark));
+            SourceCheckpoint checkpoint = partition.getReader().takeCheckpoint(watermark);
+            if (!startCommitted || isCheckpointDue(checkpoint, epoch)) {
+                checkpoints.add(checkpoint);
             }
         }
         return checkpoints;
+    }
+
+    /** The intervals are powers of two, so a checkpoint whose size changes is not passed over without end. */
+    static boolean isCheckpointDue(SourceCheckpoint checkpoint, long epoch) {
+        int intervalEpochs = Math.max(
+                MIN_CHECKPOINT_INTERVAL_EPOCHS,
+                2 * Integer.highestOneBit(checkpoint.state().length / CHECKPOINT_BYTES_PER_EPOCH));
+        return (epoch + checkpoint.partition()) % intervalEpochs == 0;
     }
 
     /** Sends the barrier and the requests that credits or a pacer had stopped. */
