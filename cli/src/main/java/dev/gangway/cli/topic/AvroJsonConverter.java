@@ -148,8 +148,8 @@ final class AvroJsonConverter {
     }
 
     private static @Nullable Object convertField(JsonNode value, Schema.Field field, String parentField) {
-        return value.isMissingNode() && field.hasDefaultValue()
-                ? GenericData.get().getDefaultValue(field)
+        return value.isMissingNode() && AvroSchemas.encodeDefault(field) != null
+                ? AvroSchemas.getDefaultValue(field)
                 : convertToDatum(value, field.schema(), parentField + "." + field.name());
     }
 

@@ -24,7 +24,7 @@ public final class AvroSchemas {
     /** Throws {@link org.apache.avro.AvroRuntimeException} if {@code text} is not a valid schema. */
     public static Schema parseSchema(String text) {
         // A field with an invalid default is required; see encodeDefault.
-        return new Schema.Parser().setValidateDefaults(false).parse(text);
+        return AvroLimits.parseSchema(new Schema.Parser().setValidateDefaults(false), text);
     }
 
     /** A registry accepts names that the specification does not. */
@@ -83,13 +83,13 @@ public final class AvroSchemas {
 
     /** The datum of a field that the writer did not have: its default, or else null. Null if the field is required. */
     public static byte @Nullable [] encodeDefault(Schema.Field field) {
-        if (!field.hasDefaultValue() && !field.schema().isNullable()) {
+        if (field.hasDefaultValue()
+                ? !AvroLimits.hasBoundedDefault(field)
+                : !field.schema().isNullable()) {
             return null;
         }
         try {
-            Object value = field.hasDefaultValue() && !JsonProperties.NULL_VALUE.equals(field.defaultVal())
-                    ? GenericData.get().getDefaultValue(field)
-                    : null;
+            Object value = getDefaultValue(field);
             ByteArrayOutputStream datum = new ByteArrayOutputStream();
             new GenericDatumWriter<>(field.schema())
                     .write(value, EncoderFactory.get().directBinaryEncoder(datum, null));
@@ -98,6 +98,13 @@ public final class AvroSchemas {
             // The default does not have the field's type.
             return null;
         }
+    }
+
+    /** The value that {@link #encodeDefault} encodes. {@code field} must not be required. */
+    public static @Nullable Object getDefaultValue(Schema.Field field) {
+        return field.hasDefaultValue() && !JsonProperties.NULL_VALUE.equals(field.defaultVal())
+                ? GenericData.get().getDefaultValue(field)
+                : null;
     }
 
     /** A datum may end after this many fields, or after any later one: the rest are optional. */

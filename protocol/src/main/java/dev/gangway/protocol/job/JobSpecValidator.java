@@ -115,6 +115,11 @@ public final class JobSpecValidator {
             throw new InvalidJobException(path, "invalid Avro schema: " + cause.replaceAll("\\s+", " "));
         }
         checkRule(parsed.getType() == Schema.Type.RECORD, path, "expected an Avro record schema");
+        Schema.Field unbounded = AvroLimits.findUnboundedDefault(parsed);
+        if (unbounded != null) {
+            throw new InvalidJobException(
+                    path, "the default of field '" + unbounded.name() + "' contains itself, or is too large");
+        }
         return parsed;
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.gangway.protocol.job.AvroLimits;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -114,8 +115,8 @@ public final class SchemaRegistryClient implements SchemaRegistryService {
         collectTexts(url, answer, new HashSet<>(), texts);
         try {
             Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-            texts.subList(0, texts.size() - 1).forEach(parser::parse);
-            return parser.parse(texts.get(texts.size() - 1)).toString();
+            texts.subList(0, texts.size() - 1).forEach(text -> AvroLimits.parseSchema(parser, text));
+            return AvroLimits.parseSchema(parser, texts.get(texts.size() - 1)).toString();
         } catch (RuntimeException e) {
             return WriterSchema.NOT_AVRO;
         }
