@@ -103,6 +103,20 @@ class CommandValidationTest {
         assertThat(cluster.submitJob("job", 1).state()).isEqualTo(JobState.RUNNING);
     }
 
+    @Test
+    void retriesOfAWaitingSubmissionDoNotBlockItsCancellation() {
+        cluster.behavior.prepareDelayMs = 60_000;
+        AdminRequest.SubmitJob request = new AdminRequest.SubmitJob("request", JobSpecs.createSpec("job", 1));
+        for (int retry = 0; retry < 300; retry++) {
+            var unused = cluster.getLeaderService().submitJob(request);
+            cluster.runForMs(1);
+        }
+        CompletableFuture<JobStatus> cancellation =
+                cluster.getLeaderService().cancelJob(new AdminRequest.ChangeJob("cancel", "job"));
+        cluster.runForMs(200);
+        assertThat(cancellation).isCompletedWithValueMatching(job -> job.state() == JobState.CANCELED);
+    }
+
     private void createTopic(String requestId, String name) {
         cluster.callAdmin(
                 admin -> admin.createTopic(new AdminRequest.CreateTopic(requestId, name, 1, null, null, null)));

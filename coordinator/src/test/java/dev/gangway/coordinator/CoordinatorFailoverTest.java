@@ -73,6 +73,27 @@ class CoordinatorFailoverTest {
     }
 
     @Test
+    void drainOfTheLeaderTakesEffectWhenItsPeersHaveReturned() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
+        String leaderId = cluster.consensus.getLeaderId();
+        cluster.consensus.setTransfersPossible(false);
+        cluster.changeNode(leaderId, AdminService::drainNode);
+        cluster.runForMs(2_000);
+        assertThat(cluster.getNode(leaderId).safeToStop()).isFalse();
+
+        cluster.consensus.setTransfersPossible(true);
+        cluster.waitUntil(() -> cluster.getNode(leaderId).safeToStop(), 2);
+    }
+
+    @Test
+    void statusWithOneCoordinatorDownSaysThatTheOthersAreNotSafeToStop() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
+        cluster.getLeaderHost().killProcess();
+        cluster.runForMs(2_000);
+        assertThat(cluster.getNode(cluster.consensus.getLeaderId()).detail()).startsWith("not safe to stop");
+    }
+
+    @Test
     void workerThatDiesWithTheLeaderIsReplacedAfterTheGracePeriod() {
         SimulatedCluster cluster = new SimulatedCluster(1, 5, 4, 3);
         String failedWorkerId = cluster.submitJob("job", 4).workers().get(0);

@@ -274,10 +274,7 @@ final class ClusterSimulation {
             scheduleFeatureActions();
             faults.runFailovers(scenario.faultPeriodMs(), this::awaitReplication);
         } else {
-            // Old metadata may lack the end offsets of a backfill, which then refuses to continue.
-            if (!scenario.hasFeature(Feature.CONTINUED_BACKFILL)) {
-                faults.injectDataLoss(this::awaitReplication);
-            }
+            faults.injectDataLoss(this::awaitReplication);
             scheduleFeatureActions();
             faults.runOverlappingFaults(scenario.faultPeriodMs());
         }

@@ -10,9 +10,11 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.NodeStatus;
+import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedDisk;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.check.OutputCheck;
@@ -117,12 +119,14 @@ class MetadataRollbackTest {
         fixture.produceRecords(TOPIC, 1);
         fixture.verifyRecords();
         LogTopology lost = cluster.refreshTopology();
+        TopicSchema lostSchema = readSchema("forgotten-unique");
         restoreCoordinators(backup);
         awaitRollback();
 
         DataLossReport report = fixture.acceptDataLoss();
 
-        assertThat(String.join("\n", report.losses())).contains(NEW_TOPIC, "forgotten-unique");
+        assertThat(String.join("\n", report.losses())).contains(NEW_TOPIC);
+        assertThat(readSchema("forgotten-unique")).isEqualTo(lostSchema);
         assertThat(report.jobs()).extracting(DataLossReport.AffectedJob::name).containsExactly("forgotten");
         assertThat(fixture.awaitReplication().lastDataLoss()).isEqualTo(report);
         assertThat(fixture.getJob("canceled").state()).isEqualTo(JobState.CANCELED);
@@ -187,7 +191,12 @@ class MetadataRollbackTest {
             fixture.getLogNode(index).restartProcess();
         }
         awaitRollback();
-        fixture.acceptDataLoss();
+        assertThat(String.join(
+                        "\n",
+                        fixture.callAdmin((service, id) ->
+                                        service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of("log-3"))))
+                                .losses()))
+                .contains("only log nodes log-3 have recorded: newer topics with all their records");
         fixture.createTopic("last");
 
         absent.restartProcess();
@@ -282,6 +291,119 @@ class MetadataRollbackTest {
 
         fixture.verifyRecords();
         new OutputCheck(spec, fixture.history).checkRecount();
+    }
+
+    @Test
+    void consentIsRefusedUntilTheLogNodesWithNewerCopiesHaveRegistered() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.undrainNode(new AdminRequest.ChangeNode(id, "log-0")));
+        fixture.runForSeconds(2);
+        fixture.getLogNode(3).killProcess();
+        fixture.runForSeconds(2);
+        fixture.createTopic(NEW_TOPIC);
+        fixture.produceRecords(NEW_TOPIC, 1);
+        cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+        restoreCoordinators(backup);
+        fixture.getLogNode(3).restartProcess();
+        awaitRollback();
+        fixture.runForSeconds(4);
+
+        for (List<String> missingNodes : List.of(List.<String>of(), List.of("log-0", "log-1"))) {
+            assertThat(fixture.readRefusal(
+                            (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, missingNodes))))
+                    .contains("--missing-nodes log-0,log-1,log-2", "newer topics with all their records");
+        }
+
+        cluster.getLogNodes().subList(0, 3).forEach(SimulatedHost::restartProcess);
+        fixture.runForSeconds(3);
+        fixture.acceptDataLoss();
+        fixture.awaitReplication();
+        assertThat(fixture.listTopicNames()).contains(NEW_TOPIC);
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void readerOfAnOutputTopicThatIsNewerThanTheBackupFollowsItsWriter() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.submitJob("writer");
+        fixture.produceRecords(TOPIC, 1);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        fixture.submitJob(new JobSpec(
+                JOB,
+                1,
+                1,
+                4,
+                new SourceBuilder("writer-unique", JobSpec.Format.JSON)
+                        .setEventTimeField("event_time")
+                        .buildSource(),
+                null,
+                List.of(createWindow(1, "card_id")),
+                "reader-exceptions"));
+
+        assertThat(fixture.callAdmin((service, id) -> service.describeTopic("writer-unique"))
+                        .writer())
+                .isEqualTo("writer");
+        fixture.produceRecords(TOPIC, 1);
+        fixture.awaitJobProgress();
+    }
+
+    @Test
+    void consentKeepsADeclaredSchemaAndTheDeletionOfAnOutputTopic() {
+        String schema = """
+{"type": "record", "name": "Event", "fields": [{"name": "id", "type": "long"}, {"name": "card", "type": "long"}]}""";
+        fixture.callAdmin((service, id) -> service.createTopic(new AdminRequest.CreateTopic(
+                id, "declared", 1, null, null, new TopicSchema(JobSpec.Format.AVRO, schema))));
+        fixture.submitJob("canceled");
+        fixture.callAdmin((service, id) -> service.cancelJob(new AdminRequest.ChangeJob(id, "canceled")));
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.deleteTopic(new AdminRequest.DeleteTopic(id, "canceled-unique")));
+        fixture.runForSeconds(2);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.listTopicNames()).contains("canceled-exceptions").doesNotContain("canceled-unique");
+        // Only a declared schema lets a job name the fields in another order.
+        String reordered = schema.replace("\"id\"", "\"first\"")
+                .replace("\"card\"", "\"id\"")
+                .replace("\"first\"", "\"card\"");
+        fixture.submitJob(new JobSpec(
+                JOB,
+                1,
+                1,
+                4,
+                new SourceBuilder("declared", JobSpec.Format.AVRO)
+                        .setSchema(reordered)
+                        .buildSource(),
+                null,
+                List.of(createWindow(1, "card")),
+                "exceptions"));
+    }
+
+    @Test
+    void backfillThatFinishedAfterTheBackupContinuesAsALiveJob() {
+        JobSpec live = RecoveryFixture.createSpec(JOB, List.of());
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.produceRecords(TOPIC, 2);
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(50, JobSpec.Mode.BACKFILL)));
+        fixture.waitUntil(status -> fixture.getJob(JOB).state() == JobState.FINISHED);
+        fixture.runForSeconds(2);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        fixture.callAdmin((service, id) -> service.updateJob(new AdminRequest.UpdateJob(id, live)));
+
+        fixture.produceRecords(TOPIC, 2);
+        fixture.awaitJobProgress();
+        fixture.verifyRecords();
+    }
+
+    private TopicSchema readSchema(String topic) {
+        return fixture.callAdmin((service, id) -> service.getTopicSchema(topic));
     }
 
     private void restoreCoordinators(ConsensusGroup.Backup backup) {

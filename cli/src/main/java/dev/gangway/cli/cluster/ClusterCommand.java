@@ -93,13 +93,24 @@ public final class ClusterCommand {
             description = "End a wait for missing data that `cluster status` names: for coordinators, for newer"
                     + " metadata, or for the replicas of a shard. Prints what is lost, and the affected jobs.",
             footer = EXAMPLE + "cluster force-recovery --connect host-1:7000,host-2:7000 --accept-data-loss")
-    void forceRecovery(@Mixin ClusterTarget target, @Mixin DataLossOption consent, @Mixin Output output)
+    void forceRecovery(
+            @Mixin ClusterTarget target,
+            @Mixin DataLossOption consent,
+            @Option(
+                            names = "--missing-nodes",
+                            split = ",",
+                            paramLabel = "ID",
+                            description =
+                                    "Log nodes that will not return. Topics, jobs and settings that only they have recorded are lost.")
+                    @Nullable
+                    List<String> missingNodes,
+            @Mixin Output output)
             throws IOException {
         AdminClient client = target.createClient();
         List<CoordinatorStatus> coordinators = client.getCoordinatorStatuses();
         if (coordinators.stream().anyMatch(CoordinatorStatus::leader)) {
             DataLossReport report =
-                    client.acceptDataLoss(new AdminRequest.AcceptDataLoss(AdminClient.createRequestId()));
+                    client.acceptDataLoss(new AdminRequest.AcceptDataLoss(AdminClient.createRequestId(), missingNodes));
             output.printResult(report, () -> DataLossText.formatReport(report));
         } else {
             client.forceRecovery();

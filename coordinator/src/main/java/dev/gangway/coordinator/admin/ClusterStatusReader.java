@@ -199,7 +199,7 @@ final class ClusterStatusReader {
                 alive,
                 leader,
                 hasMajority && !leader,
-                hasMajority ? null : "the other coordinators are no healthy majority",
+                hasMajority ? null : "not safe to stop: the other coordinators would be no healthy majority",
                 0,
                 0,
                 0,
@@ -283,9 +283,7 @@ final class ClusterStatusReader {
         } else if (session == null) {
             // Coordinators that wait after a rollback accept no node, but the consent depends on which log nodes run.
             LogWitnesses witnesses = membership.getWitnesses();
-            return witnesses.findRollback() != null && witnesses.hasPresentedCopy(nodeId)
-                    ? State.RECOVERING
-                    : State.DOWN;
+            return witnesses.findRollback() != null && witnesses.hasRegistered(nodeId) ? State.RECOVERING : State.DOWN;
         } else if (recovering) {
             return State.RECOVERING;
         }

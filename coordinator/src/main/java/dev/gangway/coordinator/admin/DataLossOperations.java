@@ -28,7 +28,7 @@ final class DataLossOperations {
         witnesses = membership.getWitnesses();
     }
 
-    void acceptDataLoss(Transaction transaction) {
+    void acceptDataLoss(Transaction transaction, List<String> missingNodeIds) {
         if (witnesses.isCollecting()) {
             throw new AdminException(Kind.UNAVAILABLE, "log nodes are still registering with a new active coordinator");
         }
@@ -37,7 +37,7 @@ final class DataLossOperations {
             recordReport(
                     transaction,
                     new RollbackRecovery(transaction)
-                            .acceptRollback(rollback, witnesses.getCopies(), clock.getWallClockMs()));
+                            .acceptRollback(rollback, witnesses, missingNodeIds, clock.getWallClockMs()));
             return;
         }
         ShardLossRecovery recovery = new ShardLossRecovery(transaction, membership);

@@ -31,6 +31,7 @@ import dev.gangway.protocol.admin.UpdatePlan;
 import dev.gangway.protocol.cluster.TopicKind;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,6 +43,8 @@ import java.util.function.Consumer;
  */
 public final class LeaderAdminService implements AdminService {
 
+    private static final long TRANSFER_INTERVAL_MS = 500;
+
     private final LeaderClock clock;
     private final MetadataStore store;
     private final MovePlanner movePlanner;
@@ -52,6 +55,7 @@ public final class LeaderAdminService implements AdminService {
     private final DataLossOperations dataLossOperations;
     private final JobStatusReader jobReader;
     private final ClusterStatusReader clusterReader;
+    private boolean draining;
 
     public LeaderAdminService(
             LeaderClock clock,
@@ -73,6 +77,14 @@ public final class LeaderAdminService implements AdminService {
         new IncidentRecorder(clock, store, membership, jobReader).start();
         clusterReader = new ClusterStatusReader(store, membership, executor, coordinators);
         requests = new RequestExecutor(clock, store, membership, dataLossOperations, topicLimit);
+        clock.schedulePeriodicTask(TRANSFER_INTERVAL_MS, this::transferIfDraining);
+    }
+
+    /** A transfer needs a peer that has caught up, so it is repeated until the term ends. */
+    private void transferIfDraining() {
+        if (draining) {
+            coordinators.log().transferLeadership();
+        }
     }
 
     /** Ends the term. */
@@ -230,7 +242,8 @@ public final class LeaderAdminService implements AdminService {
     public CompletableFuture<NodeStatus> drainNode(AdminRequest.ChangeNode request) {
         if (coordinators.localId().equals(request.nodeId())) {
             NodeStatus status = clusterReader.describeNode(request.nodeId());
-            coordinators.log().transferLeadership();
+            draining = true;
+            transferIfDraining();
             return CompletableFuture.completedFuture(status);
         }
         return changeNode(
@@ -241,6 +254,7 @@ public final class LeaderAdminService implements AdminService {
 
     @Override
     public CompletableFuture<NodeStatus> undrainNode(AdminRequest.ChangeNode request) {
+        draining &= !coordinators.localId().equals(request.nodeId());
         return changeNode(
                 AdminEndpoint.UNDRAIN_NODE,
                 request,
@@ -276,7 +290,8 @@ public final class LeaderAdminService implements AdminService {
         return requests.executeRequest(
                 AdminEndpoint.ACCEPT_DATA_LOSS,
                 request,
-                dataLossOperations::acceptDataLoss,
+                transaction -> dataLossOperations.acceptDataLoss(
+                        transaction, Objects.requireNonNullElse(request.missingNodes(), List.of())),
                 () -> Optional.ofNullable(store.getCommitted().getLossRecords().getLastReport()));
     }
 

@@ -1,10 +1,11 @@
 package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,7 +18,7 @@ final class PendingResults {
     private record Pending<T>(CompletableFuture<T> future, Supplier<Optional<T>> result, long deadlineMs) {}
 
     private final LeaderClock clock;
-    private final List<Pending<?>> pending = new ArrayList<>();
+    private final Map<RequestRecord, Pending<?>> pending = new LinkedHashMap<>();
 
     PendingResults(LeaderClock clock) {
         this.clock = clock;
@@ -27,21 +28,26 @@ final class PendingResults {
         return pending.size() >= MAX_PENDING_COUNT;
     }
 
-    /** Completes the future when {@code result} is present or throws. */
-    <T> CompletableFuture<T> awaitResult(Supplier<Optional<T>> result) {
+    /** Completes the future when {@code result} is present or throws. Retries of {@code request} share one future. */
+    @SuppressWarnings("unchecked") // Equal requests have the same command, and so the same result type.
+    <T> CompletableFuture<T> awaitResult(RequestRecord request, Supplier<Optional<T>> result) {
+        Pending<?> existing = pending.get(request);
+        if (existing != null && !existing.future().isDone()) {
+            return (CompletableFuture<T>) existing.future();
+        }
         Pending<T> entry = new Pending<>(new CompletableFuture<>(), result, clock.getTimeMs() + TIMEOUT_MS);
         if (!tryComplete(entry)) {
-            pending.add(entry);
+            pending.put(request, entry);
         }
         return entry.future();
     }
 
     void pollResults() {
-        pending.removeIf(this::tryComplete);
+        pending.values().removeIf(this::tryComplete);
     }
 
     void failAll(AdminException failure) {
-        pending.forEach(entry -> entry.future().completeExceptionally(failure));
+        pending.values().forEach(entry -> entry.future().completeExceptionally(failure));
         pending.clear();
     }
 

@@ -152,7 +152,7 @@ final class RequestExecutor {
     }
 
     private <T> CompletableFuture<T> awaitRequest(RequestRecord record, Supplier<Optional<T>> result) {
-        return pendingResults.awaitResult(() -> {
+        return pendingResults.awaitResult(record, () -> {
             if (!RequestDigests.checkRetry(store.getCommitted(), record)) {
                 return Optional.empty();
             }

@@ -1,8 +1,10 @@
 package dev.gangway.coordinator.admin;
 
+import dev.gangway.coordinator.membership.LogWitnesses;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobBackup;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.LogNodeRecord;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.NodeMode;
@@ -11,9 +13,13 @@ import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.JobTransitions;
+import dev.gangway.protocol.admin.AdminError;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.DataLossReport.AffectedJob;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.OutputSchemas;
+import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.cluster.IdRanges;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.LogTopology;
@@ -23,10 +29,13 @@ import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command with which coordinators continue from metadata that is older than the log.
@@ -53,9 +62,10 @@ final class RollbackRecovery {
         metadata = transaction.getMetadata();
     }
 
-    DataLossReport acceptRollback(Rollback rollback, Collection<MetadataCopy> copies, long timeMs) {
+    DataLossReport acceptRollback(Rollback rollback, LogWitnesses witnesses, List<String> missingNodeIds, long timeMs) {
+        Collection<MetadataCopy> copies = witnesses.getCopies();
         losses.add("the metadata after " + rollback.metadataPosition()
-                + ": consumer offsets, changes of schemas, and drains");
+                + ": consumer offsets, changes of input topics' schemas, and drains");
         long recordedVersion = rollback.recordedTopologyVersion();
         long recordedTermNumber = rollback.recordedPosition().termNumber();
         for (MetadataCopy copy : copies) {
@@ -74,6 +84,7 @@ final class RollbackRecovery {
                     adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
                     adoptTopology(copy.topology());
                 });
+        acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
                 recordedTermNumber, metadata.getLossRecords().getPosition().termNumber());
         transaction.addChange(new Change.EndRollback(termNumber + MARGIN, skippedIdCount));
@@ -81,6 +92,29 @@ final class RollbackRecovery {
                 .filter(job -> !job.state().hasEnded())
                 .forEach(this::restartJob);
         return new DataLossReport(timeMs, losses, affectedJobs);
+    }
+
+    /** Any log node may be the only one with the newest copy, so a majority does not suffice. */
+    private void acceptMissingNodes(Rollback rollback, LogWitnesses witnesses, List<String> acceptedNodeIds) {
+        List<String> missingNodeIds = Stream.concat(
+                        metadata.getLogNodes().stream().map(LogNodeRecord::id), Stream.of(rollback.nodeId()))
+                .distinct()
+                .filter(nodeId -> !witnesses.hasRegistered(nodeId))
+                .toList();
+        if (missingNodeIds.isEmpty()) {
+            return;
+        }
+        String nodeList = String.join(",", missingNodeIds);
+        String loss = "every change that only log nodes " + nodeList
+                + " have recorded: newer topics with all their records, newer jobs and stages with their rows, and the records that an earlier, shorter retention deletes";
+        if (!acceptedNodeIds.containsAll(missingNodeIds)) {
+            throw new AdminException(
+                    AdminError.Kind.CONFLICT,
+                    "log nodes " + nodeList
+                            + " have not registered, and may have newer metadata. Start them, and repeat the command. If they will not return, add `--missing-nodes "
+                            + nodeList + "`, which loses " + loss);
+        }
+        losses.add(loss);
     }
 
     private void adoptJobs(List<Job> jobs) {
@@ -120,8 +154,24 @@ final class RollbackRecovery {
                 .filter(topic -> topic.shardIds().stream().noneMatch(deletedIds::containsId))
                 .forEach(this::adoptTopic);
         for (TopicInfo topic : metadata.getTopics().stream().map(Topic::info).toList()) {
-            if (topic.kind() == TopicKind.CHANGELOG && !isUsedByJob(topic)) {
+            if (topic.kind() == TopicKind.CHANGELOG ? !isUsedByJob(topic) : wasDeleted(topic, topology)) {
                 transaction.addChange(new Change.DeleteTopic(topic.id()));
+            }
+        }
+        deleteRemovedNodes(topology);
+    }
+
+    /** Output topics share shards, so the deletion of one leaves no deleted shard. A topic whose shards {@code topology} lacks is newer than it. */
+    private static boolean wasDeleted(TopicInfo topic, LogTopology topology) {
+        return topology.topics().stream().noneMatch(other -> other.id() == topic.id())
+                && topology.shards().stream().anyMatch(shard -> topic.shardIds().contains(shard.id()));
+    }
+
+    private void deleteRemovedNodes(LogTopology topology) {
+        for (LogNodeRecord node : List.copyOf(metadata.getLogNodes())) {
+            if (topology.nodes().stream().noneMatch(other -> other.id().equals(node.id()))
+                    && metadata.getShards().stream().noneMatch(shard -> shard.hasCopy(node.id()))) {
+                transaction.addChange(new Change.DeleteNode(node.id()));
             }
         }
     }
@@ -144,15 +194,53 @@ final class RollbackRecovery {
     private void adoptTopic(TopicInfo info) {
         Topic known = metadata.findTopic(info.id());
         if (known == null && info.kind() != TopicKind.CHANGELOG) {
-            // Output topics share shards, so the deletion of one leaves no deleted shard.
             Topic namesake = metadata.findTopic(info.name());
             if (namesake != null) {
                 transaction.addChange(new Change.DeleteTopic(namesake.info().id()));
             }
-            losses.add("the schema of topic " + info.name() + ", whose records are kept");
+        }
+        if (known == null && info.kind() == TopicKind.INPUT) {
+            losses.add("any declared schema of topic " + info.name() + ", whose records are kept");
         }
         long jobId = metadata.getShard(info.shardIds().get(0)).jobId();
-        transaction.addChange(new Change.PutTopic(new Topic(info, jobId, known == null ? null : known.schema())));
+        Topic topic = known == null ? new Topic(info, jobId, null) : known.replaceInfo(info);
+        TopicSchema schema = info.kind() == TopicKind.OUTPUT
+                ? findOutputSchema(info.id(), jobId)
+                : topic.schema() == null ? findReaderSchema(info.id()) : null;
+        transaction.addChange(new Change.PutTopic(schema == null ? topic : topic.replaceSchema(schema)));
+    }
+
+    /** The schema that the writer gave the topic when it was submitted or last updated. */
+    private @Nullable TopicSchema findOutputSchema(int topicId, long jobId) {
+        Job writer = metadata.findJob(jobId);
+        if (writer == null) {
+            return null;
+        }
+        JobDefinition definition = writer.definition();
+        if (definition.exceptionsTopicId() == topicId) {
+            return OutputSchemas.JSON;
+        }
+        for (JobDefinition.Stage stage : definition.stages()) {
+            if (stage.outputTopicId() == topicId) {
+                return stage.stageId() == JobSpec.DEDUPLICATE_STAGE_ID
+                        ? OutputSchemas.getInputSchema(writer.spec())
+                        : OutputSchemas.buildCountSchema(writer.spec(), definition.findWindow(stage.stageId()));
+            }
+        }
+        return definition.removedStages().stream()
+                .filter(removed -> removed.outputTopicId() == topicId)
+                .findFirst()
+                .map(removed -> OutputSchemas.buildCountSchema(writer.spec(), removed.window()))
+                .orElse(null);
+    }
+
+    /** The schema that an input topic gets from the first job that reads it. */
+    private @Nullable TopicSchema findReaderSchema(int topicId) {
+        return metadata.getJobs().stream()
+                .filter(job -> job.definition().inputTopicId() == topicId)
+                .findFirst()
+                .map(job -> OutputSchemas.getInputSchema(job.spec()))
+                .orElse(null);
     }
 
     private boolean isUsedByJob(TopicInfo changelog) {

@@ -6,7 +6,9 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.protocol.admin.ClusterStatus;
 import dev.gangway.protocol.admin.CoordinatorStatus;
 import dev.gangway.protocol.admin.JobStatus;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +38,17 @@ final class ClusterViewReader {
         return service.getClusterStatus()
                 .thenCombine(
                         service.listJobs(),
-                        (cluster, jobs) -> new View(createStatus(true, config.nodeId()), cluster, jobs))
+                        (cluster, jobs) ->
+                                new View(createStatus(true, config.nodeId()), cluster, selectNewestJobs(jobs)))
                 .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
                 .handleAsync((view, failure) -> failure == null ? view : createFollowerView(failure), httpThread);
+    }
+
+    /** An ended job's name can be used again. Metrics and charts know a job only by its name. */
+    private static List<JobStatus> selectNewestJobs(List<JobStatus> jobs) {
+        Map<String, JobStatus> jobsByName = new LinkedHashMap<>();
+        jobs.forEach(job -> jobsByName.put(job.name(), job));
+        return List.copyOf(jobsByName.values());
     }
 
     private View createFollowerView(Throwable failure) {

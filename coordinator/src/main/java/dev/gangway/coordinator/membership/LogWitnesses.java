@@ -77,8 +77,9 @@ public final class LogWitnesses {
         return clock.getNanoTime() - termStartNs < COLLECTION_PERIOD_NS;
     }
 
-    public boolean hasPresentedCopy(String nodeId) {
-        return copiesByNodeId.containsKey(nodeId);
+    /** A node with an empty directory registers without a copy. */
+    public boolean hasRegistered(String nodeId) {
+        return registeredNodeIds.contains(nodeId);
     }
 
     public Collection<MetadataCopy> getCopies() {

@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -10,8 +12,14 @@ import java.util.List;
 public record JobBackup(List<Job> jobs) {
     public static ByteBuffer encodeJobs(Metadata metadata) {
         return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(metadata.getCopiesAndFills().stream()
-                .map(job -> job.state().hasEnded() ? job.withoutCheckpoints() : job)
+                .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
                 .toList())));
+    }
+
+    /** A finished backfill needs its end offsets to continue as a live job. */
+    private static boolean needsCheckpoints(Job job) {
+        return !job.state().hasEnded()
+                || (job.state() == JobState.FINISHED && job.spec().source().mode() == JobSpec.Mode.BACKFILL);
     }
 
     public static List<Job> decodeJobs(ByteBuffer encoded) {

@@ -130,6 +130,17 @@ class AdminHttpServerTest {
     }
 
     @Test
+    void reusedJobNameExportsOnlyTheNewestJob() throws IOException {
+        coordinator.jobName = StatusFixtures.MARKUP;
+        coordinator.outage = true;
+
+        assertThat(getPage("/metrics").lines().filter(line -> line.startsWith("gangway_job_results_delayed_seconds")))
+                .singleElement()
+                .asString()
+                .endsWith(" 0.0");
+    }
+
+    @Test
     void followerExportsOnlyItsOwnState() throws IOException {
         coordinator.leading = false;
         coordinator.recoveryStatus = "starting";

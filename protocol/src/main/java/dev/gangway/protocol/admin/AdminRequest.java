@@ -1,6 +1,7 @@
 package dev.gangway.protocol.admin;
 
 import dev.gangway.protocol.job.JobSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of {@link AdminService} that change the cluster. */
@@ -40,7 +41,12 @@ public sealed interface AdminRequest {
 
     record DeleteTopic(String requestId, String name) implements AdminRequest {}
 
-    record AcceptDataLoss(String requestId) implements AdminRequest {}
+    /** {@code missingNodes} are the log nodes whose copies of the metadata the operator gives up. */
+    record AcceptDataLoss(String requestId, @Nullable List<String> missingNodes) implements AdminRequest {
+        public AcceptDataLoss(String requestId) {
+            this(requestId, null);
+        }
+    }
 
     record ChangeNode(String requestId, String nodeId) implements AdminRequest {}
 }
