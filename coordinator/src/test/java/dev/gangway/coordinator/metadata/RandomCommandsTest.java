@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomCommandsTest {
     private static final int COMMAND_COUNT = 120;
-    private static final int MAX_TOPIC_COUNT = 14;
     private static final List<String> JOB_NAMES = List.of("first", "second", "third");
     private static final String[] UNEXPECTED_MESSAGES = {
         "the command is refused", "cannot be stored", "cannot process the command", "internal error"
@@ -39,15 +38,17 @@ class RandomCommandsTest {
     private final List<String> failureMessages = new ArrayList<>();
     private SimulatedCluster cluster;
     private Random random;
+    private int maxTopicCount;
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("gangway.commandSeeds", 20));
+        return LongStream.rangeClosed(1, Long.getLong("coordinator.seeds", 24));
     }
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void metadataKeepsItsInvariantsAndReplays(long seed) {
-        cluster = new SimulatedCluster(seed, 3, 3, 3, new TopicLimit(MAX_TOPIC_COUNT));
+        maxTopicCount = 7 + (int) (seed % 8);
+        cluster = new SimulatedCluster(seed, 3, 3, 3, new TopicLimit(maxTopicCount));
         random = new Random(seed);
         for (int index = 0; index < COMMAND_COUNT; index++) {
             cluster.behavior.prepareDelayMs = chooseElement(List.of(0, 0, 1_000));
@@ -166,7 +167,7 @@ class RandomCommandsTest {
                 restored.restoreSnapshot(restored.takeSnapshot());
             }
             assertThat(MetadataInvariants.listViolations(metadata)).isEmpty();
-            assertThat(metadata.getTopics()).hasSizeLessThanOrEqualTo(MAX_TOPIC_COUNT + JOB_NAMES.size());
+            assertThat(metadata.getTopics()).hasSizeLessThanOrEqualTo(maxTopicCount + JOB_NAMES.size());
             metadata.getJobs().forEach(job -> assertThat(job.attempt().reason()).doesNotContain(UNEXPECTED_MESSAGES));
         }
         assertThat(restored.takeSnapshot()).isEqualTo(replica.takeSnapshot());
