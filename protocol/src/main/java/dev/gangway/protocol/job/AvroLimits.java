@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaParseException;
 import org.apache.avro.util.internal.Accessor;
@@ -43,7 +42,7 @@ public final class AvroLimits {
 
     /** Any field of {@code schema}, nested ones included, whose default is not bounded. */
     static Schema.@Nullable Field findUnboundedDefault(Schema schema) {
-        Map<Schema, Integer> heightsByType = new IdentityHashMap<>();
+        IdentityHashMap<Schema, Integer> heightsByType = new IdentityHashMap<>();
         measureHeight(schema, 0, heightsByType);
         return heightsByType.keySet().stream()
                 .filter(type -> type.getType() == Schema.Type.RECORD)
@@ -55,7 +54,7 @@ public final class AvroLimits {
     }
 
     /** A type that refers to one that encloses it adds no level. */
-    private static int measureHeight(Schema schema, int depth, Map<Schema, Integer> heightsByType) {
+    private static int measureHeight(Schema schema, int depth, IdentityHashMap<Schema, Integer> heightsByType) {
         Integer knownHeight = heightsByType.putIfAbsent(schema, 0);
         int height = knownHeight == null ? 0 : knownHeight;
         if (depth + height > MAX_DEPTH) {
