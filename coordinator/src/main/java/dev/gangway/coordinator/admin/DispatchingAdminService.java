@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.admin;
 
+import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;

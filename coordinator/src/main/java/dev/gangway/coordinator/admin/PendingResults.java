@@ -2,6 +2,7 @@ package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.metadata.RequestRecord;
+import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.util.LinkedHashMap;

@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.RequestRecord;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.coordinator.topic.TopicLimit;
 import dev.gangway.protocol.admin.AdminEndpoint;
 import dev.gangway.protocol.admin.AdminError;

@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.topic;
 
-import dev.gangway.coordinator.admin.RequestFailures;
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.metadata.Change;
@@ -9,6 +8,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
+import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.admin.AdminRequest;

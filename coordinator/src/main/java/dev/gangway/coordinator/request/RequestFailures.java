@@ -1,4 +1,4 @@
-package dev.gangway.coordinator.admin;
+package dev.gangway.coordinator.request;
 
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
