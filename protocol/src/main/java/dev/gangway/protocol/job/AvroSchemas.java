@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import dev.gangway.protocol.avro.AvroLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.gangway.protocol.job;
 
+import dev.gangway.protocol.avro.AvroLimits;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.HashMap;
 import java.util.HashSet;

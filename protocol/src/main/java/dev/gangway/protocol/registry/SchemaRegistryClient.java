@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.gangway.protocol.job.AvroLimits;
+import dev.gangway.protocol.avro.AvroLimits;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

@@ -3,6 +3,7 @@ package dev.gangway.protocol.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.gangway.protocol.avro.AvroLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

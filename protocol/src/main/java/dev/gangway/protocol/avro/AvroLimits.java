@@ -1,4 +1,4 @@
-package dev.gangway.protocol.job;
+package dev.gangway.protocol.avro;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Comparator;
@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Bounds the recursion over Avro schemas and their defaults, which the Avro library does not. */
 public final class AvroLimits {
     /** Each record, union, array and map is one level. */
-    static final int MAX_DEPTH = 500;
+    private static final int MAX_DEPTH = 500;
 
-    /** A schema of {@link AvroSchemas#MAX_SCHEMA_LENGTH} characters cannot spell out more values in a default. */
-    private static final int MAX_DEFAULT_VALUE_COUNT = AvroSchemas.MAX_SCHEMA_LENGTH / 2;
+    /** The longest schema of a job or topic, 256 KiB, cannot spell out more values in a default. */
+    private static final int MAX_DEFAULT_VALUE_COUNT = 128 << 10;
 
     private int valueCount;
 
@@ -35,13 +35,13 @@ public final class AvroLimits {
     }
 
     /** False if the default expands without end, or beyond the limits: a record's omitted fields have their own defaults. */
-    static boolean hasBoundedDefault(Schema.Field field) {
+    public static boolean hasBoundedDefault(Schema.Field field) {
         JsonNode value = Accessor.defaultValue(field);
         return value == null || value.isNull() || new AvroLimits().isBounded(field.schema(), value, 0);
     }
 
     /** Any field of {@code schema}, nested ones included, whose default is not bounded. */
-    static Schema.@Nullable Field findUnboundedDefault(Schema schema) {
+    public static Schema.@Nullable Field findUnboundedDefault(Schema schema) {
         IdentityHashMap<Schema, Integer> heightsByType = new IdentityHashMap<>();
         measureHeight(schema, 0, heightsByType);
         return heightsByType.keySet().stream()
