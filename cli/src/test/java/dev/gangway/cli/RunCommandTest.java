@@ -12,11 +12,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
     private static final Path EXAMPLE_JOB = Path.of("../examples/card-velocity.yaml");
@@ -79,6 +82,65 @@ class RunCommandTest {
                 .last()
                 .asString()
                 .endsWith(lastRowEnd);
+    }
+
+    private CommandResult runRule(String rule, String cells) throws IOException {
+        String job = JSON_JOB.replace("emit: every_window", rule);
+        return runJob(
+                Files.writeString(directory.resolve("job.yaml"), job),
+                "time;user;a;b\n"
+                        + Stream.of(cells.split(" / "))
+                                .map(row -> "1000;" + row + "\n")
+                                .collect(Collectors.joining()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        where: a > b       | u;100.50;99.50 / u;9.50;100.25 / u;100.5;99.5 | count_2s:2
+        where: a = b       | u;12.5;12.50 / u;TRUE;true / u;x;y            | count_2s:2
+        where: a           | u;TRUE; / u;True; / u;FALSE;                  | count_2s:2
+        where: NOT a       | u;TRUE; / u;FALSE; / u;NULL;                  | count_2s:1
+        where: a IS NULL   | u;NULL; / u;; / u;x;                          | count_2s:2
+        where: a = 'NULL'  | u;NULL; / u;;                                 | count_2s:1
+        where: a >= 500    | u;500.25; / u;unknown; / u;499;               | count_2s:1
+        where: user = '1e5' | 1e5;;                                        | count_2s:1
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;NULL; / u;1001; | n_2s:1
+        """)
+    void csvCellsHaveTheTypeThatARuleReads(String rule, String cells, String expectedField) throws IOException {
+        CommandResult result = runRule(rule, cells);
+
+        assertThat(result.stderr()).isEmpty();
+        assertThat(result.stdout().replace("\"", "").lines())
+                .singleElement()
+                .asString()
+                .contains(expectedField);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        where: a >= 500 | u;1; / u;1,250.75;      | field a: a condition compares it as a number
+        where: a >= 500 | u;1; / u;12,50;         | field a: a condition compares it as a number
+        where: a * 2 > 1 | u;1; / u;+50.00;       | field a: a condition compares it as a number
+        where: a > b    | u;1;2 / u;9,50;100,25   | field a: a condition compares it as a number
+        where: NOT a    | u;true; / u;Y;          | field a: a condition tests it as a boolean
+        emit: on_event  | 1;; / 5.5e+15;;         | field user: the number is in scientific notation
+        emit: on_event  | 1;; / 4.111111111111111E15;; | field user: the number is in scientific notation
+        aggregates: [{name: n, function: count_distinct, field: a}] | u;1001; / u;1001.0; | field a: the number is that of line 2
+        """)
+    void refusesCsvCellThatARuleWouldMisread(String rule, String cells, String expectedMessage) throws IOException {
+        CommandResult result = runRule(rule, cells);
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).containsPattern("\\b3\\b").contains(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10_000", "10k"})
+    void refusesMistypedNumberInACondition(String number) throws IOException {
+        CommandResult result = runRule("where: a > " + number, "u;20000;");
+
+        assertThat(result.exitCode()).isEqualTo(2);
+        assertThat(result.stderr()).contains(number + " is ambiguous");
     }
 
     @Test

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.systemtests.support.Command;
 import dev.gangway.systemtests.support.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Commands in a shell's pipes and redirections. */
 class TopicStreamsTest {
@@ -40,6 +43,18 @@ class TopicStreamsTest {
                         .requireExitCode(0)
                         .stdout())
                 .isEqualTo("{\"id\":1}\n");
+    }
+
+    @Test
+    void fileWithAnOversizedLineAppendsNothing(@TempDir Path directory) throws Exception {
+        CLUSTER.getClients().createTopic("oversized", 1);
+        Path file =
+                Files.writeString(directory.resolve("input.jsonl"), "{}\n{\"text\":\"" + "x".repeat(1 << 20) + "\"}\n");
+
+        Command.Result result = CLUSTER.runCommand("topic produce oversized --format json", "--input", file);
+
+        assertThat(result.requireExitCode(2).stderr()).contains("line 2: the value of");
+        assertThat(CLUSTER.getClients().sumEndOffsets("oversized")).isZero();
     }
 
     private static Command.Result runShell(String script) throws IOException {

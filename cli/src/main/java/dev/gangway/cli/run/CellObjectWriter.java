@@ -4,13 +4,15 @@ import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.CountRowEncoder;
 import dev.gangway.operators.format.JsonText;
 import dev.gangway.operators.format.KeyText;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the cells of a CSV row as a JSON object. A cell is a string, unless it is an integer that a double holds. */
+/** Writes the cells of a CSV row as a JSON object. A cell is a string, unless it is an integer that a double holds, or has a literal. */
 final class CellObjectWriter {
     /** A column, or else an object with {@code children}. {@code prefix} starts with a comma. */
     private record Member(byte[] prefix, int columnIndex, List<Member> children) {}
@@ -23,9 +25,12 @@ final class CellObjectWriter {
     /** For each column, the start and the end offset of its cell. The start is -1 for an absent cell. */
     private final int[] bounds;
 
+    private final @Nullable String[] literals;
+
     /** A column without a name is ignored. With {@code nestsColumns}, dots in a name separate nested objects. */
     CellObjectWriter(List<String> fields, boolean nestsColumns) {
         bounds = new int[2 * fields.size()];
+        literals = new String[fields.size()];
         Map<List<String>, Member> objectsByPath = new HashMap<>();
         for (int index = 0; index < fields.size(); index++) {
             List<String> path = nestsColumns ? List.of(fields.get(index).split("\\.", -1)) : List.of(fields.get(index));
@@ -56,6 +61,12 @@ final class CellObjectWriter {
     void setCell(int columnIndex, int start, int end) {
         bounds[2 * columnIndex] = start;
         bounds[2 * columnIndex + 1] = end;
+        literals[columnIndex] = null;
+    }
+
+    /** Follows {@link #setCell}. {@code literal} is a JSON number or boolean. */
+    void setLiteral(int columnIndex, String literal) {
+        literals[columnIndex] = literal;
     }
 
     /** Returns the object in a buffer that the next call overwrites. */
@@ -95,7 +106,10 @@ final class CellObjectWriter {
         if (start < 0) {
             return false;
         }
-        if (CountRowEncoder.isSafeInteger(KeyText.parseCanonicalDecimal(text, start, end - start))) {
+        String literal = literals[columnIndex];
+        if (literal != null) {
+            json.writeBytes(literal.getBytes(StandardCharsets.US_ASCII));
+        } else if (CountRowEncoder.isSafeInteger(KeyText.parseCanonicalDecimal(text, start, end - start))) {
             json.writeBytes(text, start, end - start);
         } else {
             JsonText.writeString(text, start, end, json);

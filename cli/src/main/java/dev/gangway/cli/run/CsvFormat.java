@@ -8,11 +8,19 @@ import org.apache.avro.Schema;
 /** The rows after a CSV header, and what the job expects of each column. */
 final class CsvFormat implements InputFormat {
     /**
-     * @param isRequired whether it is a key or the event time
+     * @param isExact whether it is a key, a distinct value or the event time
      * @param keepsEmptyCell whether it is an Avro string that cannot be absent
      * @param hasSpellings whether it is a key whose text is compared, so that 1001 and 1001.0 would differ
+     * @param isUntyped whether the job has no schema
      */
-    record Column(String field, boolean isRequired, boolean isTime, boolean keepsEmptyCell, boolean hasSpellings) {}
+    record Column(
+            String field,
+            boolean isExact,
+            boolean isTime,
+            boolean keepsEmptyCell,
+            boolean hasSpellings,
+            boolean isUntyped,
+            ColumnUses uses) {}
 
     private final CsvHeaderFinder.Header header;
     private final List<Column> columns;
@@ -39,10 +47,12 @@ final class CsvFormat implements InputFormat {
         String schemaText = job.source().schema();
         Schema schema = schemaText == null ? null : AvroSchemas.parseSchema(schemaText);
         Schema.Field field = schema == null ? null : schema.getField(name);
-        Schema type = schema == null || !isKey ? null : AvroSchemas.findFieldType(schema, name);
+        ColumnUses uses = new ColumnUses(job, name);
+        boolean isIdentifier = isKey || uses.hasUse(ColumnUses.Use.DISTINCT);
+        Schema type = schema == null || !isIdentifier ? null : AvroSchemas.findFieldType(schema, name);
         return new Column(
                 name,
-                isKey || isTime,
+                isIdentifier || isTime,
                 isTime,
                 field != null
                         && field.schema().getType() == Schema.Type.STRING
@@ -50,7 +60,9 @@ final class CsvFormat implements InputFormat {
                         && !isKey
                         && !isTime,
                 // The conversion to a long gives every spelling the same value.
-                isKey && (type == null || type.getType() != Schema.Type.LONG));
+                isIdentifier && (type == null || type.getType() != Schema.Type.LONG),
+                schema == null,
+                uses);
     }
 
     @Override

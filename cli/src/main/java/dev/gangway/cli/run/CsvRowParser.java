@@ -2,12 +2,15 @@ package dev.gangway.cli.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.gangway.operators.format.ByteSearch;
+import dev.gangway.cli.run.ColumnUses.Use;
 import dev.gangway.operators.format.ByteWriter;
+import dev.gangway.protocol.job.Expression;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +20,14 @@ import java.util.regex.Pattern;
  */
 final class CsvRowParser implements InputFormat.Parser {
     /** How a spreadsheet saves a long number, after it has dropped most digits. */
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+)?E\\+[0-9]+");
+    private static final Pattern ROUNDED_NUMBER =
+            Pattern.compile("-?[0-9](?:[.,]([0-9]+)[eE]\\+?|[eE]\\+)([0-9]{1,4})");
+
+    private static final Pattern JSON_NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][+-]?[0-9]{1,3})?");
+
+    /** A number with separators, a currency or another sign, as spreadsheets display it. */
+    private static final Pattern FORMATTED_NUMBER =
+            Pattern.compile("[-+(\\p{Sc}\\h]*[0-9.,'\\h]*[0-9][-)%\\p{Sc}\\h]*");
 
     /** How databases, data frames and spreadsheets export an absent value. As a key it would merge unrelated rows. */
     private static final Set<String> ABSENT_KEYS = Set.of("NULL", "null", "\\N", "NaN", "nan", "#N/A", "<NA>");
@@ -88,10 +98,17 @@ final class CsvRowParser implements InputFormat.Parser {
                         line,
                         "the row has " + tokenizer.getCellCount() + " cells, but the header has " + columns.length);
             }
-            if (columns[index].isRequired()) {
-                convertRequiredCell(line, index, text, start, end);
+            CsvFormat.Column column = columns[index];
+            if (isAbsentValue(column, text, start, end)) {
+                continue;
+            }
+            if (column.isExact() && start < end) {
+                convertExactCell(line, index, text, start, end);
             } else {
                 object.setCell(index, start, end);
+            }
+            if (column.isUntyped() && column.uses().hasUse(Use.VALUE) && !column.isTime()) {
+                convertComparedCell(line, index, Utf8Text.decodeText(text, start, end));
             }
         }
         ByteWriter json = object.finishRow(text);
@@ -99,18 +116,64 @@ final class CsvRowParser implements InputFormat.Parser {
         source.getSummary().requireValidRows();
     }
 
+    private static boolean isAbsentValue(CsvFormat.Column column, byte[] text, int start, int end) {
+        if (end - start > MAX_ABSENT_KEY_BYTES
+                || !(column.isExact() || column.uses().hasUse(Use.VALUE))
+                || column.keepsEmptyCell()
+                || Character.isDigit(text[start])) {
+            return false;
+        }
+        String cell = Utf8Text.decodeText(text, start, end);
+        return ABSENT_KEYS.contains(cell) && (column.isExact() || !column.uses().isComparedWith(cell));
+    }
+
+    /** Gives the cell the type that conditions need, since they would compare text, or silently be unknown. */
+    private void convertComparedCell(long line, int index, String cell) {
+        ColumnUses uses = columns[index].uses();
+        boolean testsBoolean = uses.hasUse(Use.BOOLEAN);
+        if (uses.isComparedWith(cell)) {
+            return;
+        } else if ((testsBoolean || uses.hasUse(Use.PAIRED))
+                && !columns[index].isExact()
+                && (cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false"))) {
+            object.setLiteral(index, cell.toLowerCase(Locale.ROOT));
+        } else if (testsBoolean && !uses.hasUse(Use.TEXT)) {
+            throw InputFileException.createForLine(
+                    line,
+                    "field " + columns[index].field() + ": a condition tests it as a boolean; export true or false");
+        } else if (Expression.isNumber(cell)) {
+            if (uses.hasUse(Use.PAIRED) && JSON_NUMBER.matcher(cell).matches()) {
+                object.setLiteral(index, cell);
+            }
+        } else if ((uses.hasUse(Use.NUMBER) && cell.chars().anyMatch(Character::isDigit))
+                || (uses.hasUse(Use.ORDERED) && FORMATTED_NUMBER.matcher(cell).matches())) {
+            throw InputFileException.createForLine(
+                    line,
+                    "field " + columns[index].field()
+                            + ": a condition compares it as a number; export it as in -1250.75,"
+                            + " without separators, plus sign or unit");
+        }
+    }
+
+    /** A time whose every digit is written is exact. A key in that form has been through a double. */
+    private static boolean isRoundedNumber(CsvFormat.Column column, byte[] text, int start, int end) {
+        int second = start + (text[start] == '-' ? 2 : 1);
+        if (second >= end || ".,eE".indexOf(text[second]) < 0) {
+            return false;
+        }
+        Matcher number = ROUNDED_NUMBER.matcher(Utf8Text.decodeText(text, start, end));
+        return number.matches()
+                && !(column.isTime()
+                        && number.group(1) != null
+                        && number.group(1).length() >= Integer.parseInt(number.group(2)));
+    }
+
     /** A cheap test precedes each pattern, so that an ordinary cell is not decoded. */
-    private void convertRequiredCell(long line, int index, byte[] text, int start, int end) {
+    private void convertExactCell(long line, int index, byte[] text, int start, int end) {
         CsvFormat.Column column = columns[index];
-        int plus = ByteSearch.findCharacter(text, start + 1, end, '+');
-        if (plus < end && text[plus - 1] == 'E' && matchesCell(ROUNDED_NUMBER, text, start, end)) {
+        if (isRoundedNumber(column, text, start, end)) {
             throw InputFileException.createForLine(
                     line, "field " + column.field() + ": the number is in scientific notation; export all digits");
-        }
-        if (end - start <= MAX_ABSENT_KEY_BYTES
-                && !Character.isDigit(text[start])
-                && ABSENT_KEYS.contains(Utf8Text.decodeText(text, start, end))) {
-            return;
         }
         if (column.isTime()) {
             start = Utf8Text.skipLeadingWhitespace(text, start, end);

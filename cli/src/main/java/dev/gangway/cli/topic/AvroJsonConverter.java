@@ -177,7 +177,10 @@ final class AvroJsonConverter {
             case ENUM, ARRAY, NULL -> 0;
             case STRING -> 1;
             case RECORD -> branch.getFields().size() == json.size() ? 0 : 2;
-            default -> branch.getType() == Schema.Type.MAP ? 1 : 3;
+            case MAP -> 1;
+            // A string is the form of bytes, and only an alternative form of a number.
+            case BYTES, FIXED -> AvroScalars.isNumeric(branch) ? 4 : 3;
+            default -> 4;
         };
     }
 

@@ -2,6 +2,7 @@ package dev.gangway.cli.topic;
 
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.cli.command.TextInput;
+import dev.gangway.protocol.log.RecordBatches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.LineNumberReader;
@@ -15,11 +16,17 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.AbstractRecords;
+import org.apache.kafka.common.record.CompressionType;
+import org.apache.kafka.common.record.Record;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Appends JSON Lines to a topic. */
 final class TopicProducer {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** The producer's default {@code max.request.size}. */
+    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final Map<String, Object> clientConfig;
     private final String topic;
@@ -77,7 +84,7 @@ final class TopicProducer {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 String text = (line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line).strip();
                 if (!text.isEmpty()) {
-                    sink.accept(codec.encodeValue(text));
+                    sink.accept(requireStorableSize(codec.encodeValue(text)));
                 }
             }
         } catch (IllegalArgumentException error) {
@@ -85,6 +92,16 @@ final class TopicProducer {
         } catch (CharacterCodingException error) {
             throw CommandException.createUsageError("the input is not UTF-8 after line " + reader.getLineNumber());
         }
+    }
+
+    private static byte[] requireStorableSize(byte[] value) {
+        int batchBytes = AbstractRecords.estimateSizeInBytesUpperBound(
+                RecordBatches.MAGIC, CompressionType.NONE, null, value, Record.EMPTY_HEADERS);
+        if (batchBytes > MAX_BATCH_BYTES) {
+            throw new IllegalArgumentException(
+                    "the value of " + value.length + " bytes does not fit a batch of " + MAX_BATCH_BYTES + " bytes");
+        }
+        return value;
     }
 
     private static void requireNoError(AtomicReference<Exception> firstError) {

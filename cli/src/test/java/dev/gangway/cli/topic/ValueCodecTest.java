@@ -34,6 +34,18 @@ class ValueCodecTest {
         assertThat(codec.decodeValue(value)).hasToString(EVENT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"double, 3648", "double, 1e10", "long, 0010"})
+    void hexadecimalStringIsBytesAlthoughANumberPrecedesItInTheUnion(String numberType, String digits)
+            throws IOException {
+        ValueCodec union = new ValueCodec(new TopicSchema(Format.AVRO, """
+                {"type": "record", "name": "Event", "fields": [{"name": "code", "type": ["null", "%s", "bytes"]}]}
+                """.formatted(numberType)));
+
+        assertThat(HexFormat.of().formatHex(union.encodeValue("{\"code\": \"" + digits + "\"}")))
+                .isEqualTo("0404" + digits);
+    }
+
     @Test
     void acceptsNumericStringsIsoTimesDefaultsAndUnknownFields() throws IOException {
         byte[] value = codec.encodeValue("""

@@ -170,6 +170,11 @@ public final class ExpressionParser {
             throw new IllegalArgumentException(
                     name + " is ambiguous; write a string in single quotes, or a field in backticks");
         }
+        if (name.matches("(?s)[0-9].*")) {
+            // In SQL 10_000 and 10k are fields, which would silently match nothing.
+            throw new IllegalArgumentException(
+                    name + " is ambiguous; write a number with digits and a point only, or a field in backticks");
+        }
         return Expression.createLeaf(Kind.FIELD, name.replace("`", ""));
     }
 

@@ -73,6 +73,8 @@ final class JsonDecoder extends RecordDecoder {
     private void readMember(JsonParser parser, JsonToken token, String path) throws IOException {
         if (token == JsonToken.VALUE_NUMBER_INT || token == JsonToken.VALUE_STRING) {
             readScalar(parser, keyFields.indexOf(path), numberFields.indexOf(path));
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+            readScalar(parser, -1, numberFields.indexOf(path));
         }
         int valueIndex = valueFields.indexOf(path);
         if (valueIndex >= 0) {

@@ -2,11 +2,9 @@ package dev.gangway.verifier.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +20,7 @@ public final class JobReader {
 
     /** With a non-null {@code startFrom}, that value replaces {@code source.start_from}. */
     public static Job readJob(Path file, @Nullable String startFrom) throws IOException {
-        JsonNode root = new YAMLMapper().readTree(Files.readAllBytes(file));
+        JsonNode root = JobYaml.readTree(file);
         Job.Source source = readSource(root.path("source"), file, startFrom);
         List<Job.Window> windows = new ArrayList<>();
         root.path("windows").forEach(window -> windows.add(readWindow(window, source.schema())));
@@ -64,7 +62,7 @@ public final class JobReader {
 
     private static Job.Source readSource(JsonNode source, Path file, @Nullable String startFrom) throws IOException {
         Schema schema = null;
-        if (!source.path("format").asText("avro").equalsIgnoreCase("json")) {
+        if (!readChoice(source, "format", "avro", "json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
             schema = new Schema.Parser().setValidateDefaults(false).parse(schemaFile.toFile());
         }
@@ -78,7 +76,7 @@ public final class JobReader {
                 Durations.parseMs(source.path("max_clock_skew").asText("1m")),
                 Durations.parseMs(source.path("producer_timeout").asText("2s")),
                 Durations.parseMs(source.path("failover_timeout").asText("75s")),
-                source.path("mode").asText().equalsIgnoreCase("backfill"),
+                readChoice(source, "mode", "live", "bridged", "backfill"),
                 parseStartFrom(
                         startFrom != null
                                 ? startFrom
@@ -118,7 +116,7 @@ public final class JobReader {
                 sizes.stream().map(Durations::parseMs).toList(),
                 sizes.stream().map(size -> "count_" + size.replace(" ", "")).toList(),
                 Durations.parseMs(requireText(window, "windows", "slide")),
-                window.path("emit").asText().equalsIgnoreCase("every_window"),
+                readChoice(window, "emit", "on_event", "every_window"),
                 requireText(window, "windows", "output"),
                 new Rules(
                         keyFields.subList(1, keyFields.size()),
@@ -141,6 +139,16 @@ public final class JobReader {
                 field,
                 aggregate.path("scale").asInt(Rules.Aggregate.findDefaultScale(schema, operation, field)),
                 Condition.parseSql(aggregate.path("where").asText(null)));
+    }
+
+    /** Returns whether the field has the last of {@code values}. The first is its default. */
+    private static boolean readChoice(JsonNode section, String field, String... values) {
+        int index =
+                List.of(values).indexOf(section.path(field).asText(values[0]).toLowerCase(Locale.ROOT));
+        if (index < 0) {
+            throw new IllegalArgumentException("the job file's " + field + " is none of " + List.of(values));
+        }
+        return index == values.length - 1;
     }
 
     /** Reads a list, or a single value. */

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobReaderTest {
     @Test
@@ -38,6 +40,45 @@ class JobReaderTest {
                         null,
                         List.of(),
                         "clicks-exceptions"));
+    }
+
+    @Test
+    void resolvesAliasesAndMergeKeys(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("job.yaml"), """
+                source: {topic: in, format: json}
+                windows:
+                  - &first {key: card, sizes: [1s], slide: 1s, output: out, where: &approved ok = 1,
+                            aggregates: &spend [{name: spent, function: sum, field: amount}]}
+                  - {key: card, sizes: [1s], slide: 1s, output: out, where: *approved, aggregates: *spend}
+                  - {<<: *first}
+                """);
+
+        List<Job.Window> windows = JobReader.readJob(file, null).windows();
+
+        assertThat(windows).hasSize(3).allSatisfy(window -> {
+            assertThat(window.rules().aggregates())
+                    .extracting(Rules.Aggregate::field)
+                    .containsExactly("amount");
+            assertThat(window.rules().where())
+                    .usingRecursiveComparison()
+                    .isEqualTo(windows.get(0).rules().where());
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            aggregates: spend | wrong type at '.windows[].aggregates'
+            were: ok = 1      | unknown or repeated field .windows[].were
+            emit: sometimes   | emit is none of
+            """)
+    void refusesWhatItDoesNotUnderstand(String field, String expectedMessage, @TempDir Path directory)
+            throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"),
+                "source: {topic: in, format: json}\nwindows: [{key: card, sizes: [1s], slide: 1s, output: out, " + field
+                        + "}]");
+
+        assertThatThrownBy(() -> JobReader.readJob(file, null)).hasMessageContaining(expectedMessage);
     }
 
     @Test

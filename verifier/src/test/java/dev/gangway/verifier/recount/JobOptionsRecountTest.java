@@ -78,6 +78,15 @@ class JobOptionsRecountTest {
         assertThat(listViolations(createJob("time", 1001))).containsOnly(Violation.UNEXPECTED_ROW);
     }
 
+    @Test
+    void fractionalEventTimeIsRoundedDown() {
+        addRecord("input", 1000, null, "{'id':1,'card':7,'time':1000.75}");
+        addRecord("unique", 1000, null, "{'id':1,'card':7,'time':1000.75}");
+        addRecord("counts", 1001, "7", "{'card':7,'window_end':1001,'count':1}");
+
+        assertThat(listViolations(createJob("time", Job.Source.EARLIEST))).isEmpty();
+    }
+
     /** Retention was 500 until time 1500, so only the last copy is a new event. The stage began between the two. */
     @Test
     void appliesTheHistoryOfAStatus(@TempDir Path directory) throws IOException {
