@@ -402,6 +402,49 @@ class MetadataRollbackTest {
         fixture.verifyRecords();
     }
 
+    @Test
+    void logNodesThatRestartedAfterTheBackupKeepServingWithoutAThird() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        for (SimulatedHost host : cluster.getLogNodes()) {
+            host.restartProcess();
+            fixture.runForSeconds(2);
+            fixture.awaitReplication();
+        }
+        fixture.produceRecords(TOPIC, 1);
+        String missingNodeId =
+                cluster.getShard(cluster.getTopic(TOPIC), 0).replicas().get(2);
+        fixture.simulator.getHost(missingNodeId).killProcess();
+        fixture.runForSeconds(3);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.callAdmin(
+                (service, id) -> service.acceptDataLoss(new AdminRequest.AcceptDataLoss(id, List.of(missingNodeId))));
+
+        fixture.runForSeconds(3);
+        fixture.produceRecords(TOPIC, 1);
+        fixture.waitUntil(status -> status.unavailableShardCount() == 0);
+        fixture.verifyRecords();
+    }
+
+    @Test
+    void logNodeThatWasRemovedAfterTheBackupStaysRemoved() {
+        ConsensusGroup.Backup backup = cluster.getConsensus().takeBackup();
+        fixture.callAdmin((service, id) -> service.removeNode(new AdminRequest.ChangeNode(id, "log-3")));
+        fixture.waitUntil(
+                status -> status.nodes().stream().anyMatch(node -> node.id().equals("log-3") && node.safeToStop()));
+        fixture.getLogNode(3).killProcess();
+        fixture.waitUntil(
+                status -> status.nodes().stream().noneMatch(node -> node.id().equals("log-3")));
+        fixture.runForSeconds(2);
+        restoreCoordinators(backup);
+        awaitRollback();
+        fixture.acceptDataLoss();
+
+        assertThat(fixture.awaitReplication().nodes())
+                .extracting(NodeStatus::id)
+                .doesNotContain("log-3");
+    }
+
     private TopicSchema readSchema(String topic) {
         return fixture.callAdmin((service, id) -> service.getTopicSchema(topic));
     }

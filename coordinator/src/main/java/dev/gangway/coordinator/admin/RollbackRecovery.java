@@ -29,6 +29,7 @@ import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -83,6 +84,7 @@ final class RollbackRecovery {
                 .ifPresent(copy -> {
                     adoptJobs(JobBackup.decodeJobs(copy.encodedJobs()));
                     adoptTopology(copy.topology());
+                    adoptIncarnations(copy.topology(), witnesses);
                 });
         acceptMissingNodes(rollback, witnesses, missingNodeIds);
         long termNumber = Math.max(
@@ -165,6 +167,29 @@ final class RollbackRecovery {
     private static boolean wasDeleted(TopicInfo topic, LogTopology topology) {
         return topology.topics().stream().noneMatch(other -> other.id() == topic.id())
                 && topology.shards().stream().anyMatch(shard -> topic.shardIds().contains(shard.id()));
+    }
+
+    /**
+     * Keeps the replicas of a node open that has restarted since the old metadata. Only the recorded incarnation gets assignments, so a
+     * process with open shards and the newest topology has had no successor.
+     */
+    private void adoptIncarnations(LogTopology topology, LogWitnesses witnesses) {
+        for (LogNodeInfo node : topology.nodes()) {
+            NodeMessage.RegisterLogNode registration = witnesses.findRegistration(node.id());
+            MetadataCopy copy = registration == null ? null : registration.metadata();
+            if (registration != null
+                    && registration.hasOpenShards()
+                    && copy != null
+                    && copy.topology().version() == topology.version()
+                    && copy.topology().clusterId().equals(metadata.getClusterId())) {
+                transaction.addChange(new Change.PutLogNode(new LogNodeRecord(
+                        node,
+                        registration.host(),
+                        registration.zone(),
+                        registration.incarnation(),
+                        metadata.getLogNode(node.id()).mode())));
+            }
+        }
     }
 
     private void deleteRemovedNodes(LogTopology topology) {

@@ -11,10 +11,8 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,7 @@ public final class LogWitnesses {
     private final MetadataStore store;
     private final long termStartNs;
     private final Map<String, MetadataCopy> copiesByNodeId = new TreeMap<>();
-    private final Set<String> registeredNodeIds = new HashSet<>();
+    private final Map<String, NodeMessage.RegisterLogNode> registrationsByNodeId = new TreeMap<>();
     private boolean confirmed;
 
     LogWitnesses(LeaderClock clock, MetadataStore store) {
@@ -79,7 +77,11 @@ public final class LogWitnesses {
 
     /** A node with an empty directory registers without a copy. */
     public boolean hasRegistered(String nodeId) {
-        return registeredNodeIds.contains(nodeId);
+        return registrationsByNodeId.containsKey(nodeId);
+    }
+
+    public NodeMessage.@Nullable RegisterLogNode findRegistration(String nodeId) {
+        return registrationsByNodeId.get(nodeId);
     }
 
     public Collection<MetadataCopy> getCopies() {
@@ -88,7 +90,7 @@ public final class LogWitnesses {
 
     /** {@code registration} is that of a node of this cluster. */
     void checkRegistration(NodeMessage.RegisterLogNode registration) {
-        registeredNodeIds.add(registration.nodeId());
+        registrationsByNodeId.put(registration.nodeId(), registration);
         MetadataCopy copy = registration.metadata();
         if (copy == null) {
             return;
@@ -109,7 +111,7 @@ public final class LogWitnesses {
     }
 
     private boolean hasRegisteredMajority(ShardInfo shard) {
-        return shard.replicas().stream().filter(registeredNodeIds::contains).count()
+        return shard.replicas().stream().filter(this::hasRegistered).count()
                 >= Math.min(
                         shard.countMajority(),
                         shard.replicas().size() - shard.abandonedReplicas().size());
