@@ -13,10 +13,9 @@ import dev.gangway.worker.task.GroupMember;
 import dev.gangway.worker.task.LoopServices;
 import dev.gangway.worker.task.MemberScheduler;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -28,6 +27,7 @@ final class DataLoop {
     private final LoopServices services;
     private final Consumer<NodeMessage.AttemptReport> reports;
     private final Map<Long, JobHost> hostsByJobId = new TreeMap<>();
+    private final MemoryGrowth memoryGrowth;
     private boolean memoryCheckScheduled;
 
     /** {@code reports} receives the messages for the coordinator. */
@@ -43,6 +43,7 @@ final class DataLoop {
                 config.policy(),
                 MemoryAccount.createRoot(
                         config.memoryLimitBytes() / config.loopAddresses().size()));
+        memoryGrowth = new MemoryGrowth(services.memoryLimitBytes());
     }
 
     /** May be called from any thread. */
@@ -108,6 +109,7 @@ final class DataLoop {
     /** Does the periodic checks, and returns the progress of each running member. */
     List<NodeMessage.MemberProgress> checkMembers(boolean withMetrics) {
         services.log().replaceSilentConnections();
+        memoryGrowth.recordUsage(readOwnedBytes());
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         for (JobHost host : hostsByJobId.values()) {
             GroupMember member = host.getMember();
@@ -130,7 +132,7 @@ final class DataLoop {
         }
     }
 
-    /** Drops copies first. If owned state alone is too large, a fill or else the largest job fails and keeps its changelog. */
+    /** Drops copies first. If owned state alone is too large, a fill or else the job that grew fails and keeps its changelog. */
     private void enforceMemoryLimit() {
         memoryCheckScheduled = false;
         for (JobHost host : hostsByJobId.values()) {
@@ -145,19 +147,36 @@ final class DataLoop {
         hostsByJobId.values().forEach(JobHost::dropCopies);
         long usedBytes = services.memory().getUsedBytes();
         if (usedBytes > services.memoryLimitBytes() && !hostsByJobId.isEmpty()) {
-            long jobId = Collections.max(
-                            hostsByJobId.entrySet(),
-                            Map.Entry.comparingByValue(
-                                    Comparator.comparing(JobHost::runsFill).thenComparingLong(JobHost::getMemoryBytes)))
-                    .getKey();
-            runOnMember(
-                    jobId,
-                    member -> member.failPermanently("state of " + (usedBytes >> 20)
-                            + " MiB exceeds the memory limit of "
-                            + (services.memoryLimitBytes() >> 20) + " MiB on " + config.nodeId() + " loop " + loopIndex
-                            + "; give the workers more memory or the job more parallelism, then resume the job"));
-            abortAttempt(jobId, false);
+            failGrowingJob(usedBytes);
         }
+    }
+
+    private void failGrowingJob(long usedBytes) {
+        Map<Long, Long> bytesByJobId = readOwnedBytes();
+        if (hostsByJobId.values().stream().anyMatch(JobHost::runsFill)) {
+            bytesByJobId
+                    .keySet()
+                    .removeIf(jobId ->
+                            !Objects.requireNonNull(hostsByJobId.get(jobId)).runsFill());
+        }
+        long jobId = memoryGrowth.findGrowingJob(bytesByJobId);
+        long ownBytes = bytesByJobId.getOrDefault(jobId, 0L);
+        String share = hostsByJobId.size() == 1
+                ? ""
+                : ", which it shares with other jobs; this job has " + (ownBytes >> 20) + " MiB";
+        runOnMember(
+                jobId,
+                member -> member.failPermanently("state of " + (usedBytes >> 20) + " MiB exceeds the memory limit of "
+                        + (services.memoryLimitBytes() >> 20) + " MiB on " + config.nodeId() + " loop " + loopIndex
+                        + share
+                        + "; give the workers more memory or the job more parallelism, then resume the job"));
+        abortAttempt(jobId, false);
+    }
+
+    private Map<Long, Long> readOwnedBytes() {
+        Map<Long, Long> bytesByJobId = new TreeMap<>();
+        hostsByJobId.forEach((jobId, host) -> bytesByJobId.put(jobId, host.getOwnedBytes()));
+        return bytesByJobId;
     }
 
     private boolean exceedsStandbyShare() {

@@ -129,6 +129,11 @@ final class JobHost {
         return state.getMemoryBytes() + (member == null ? 0 : member.getMemory().getUsedBytes());
     }
 
+    /** Like {@link #getMemoryBytes}, without copies. */
+    long getOwnedBytes() {
+        return state.getOwnedBytes() + (member == null ? 0 : member.getMemory().getUsedBytes());
+    }
+
     /** Cancels the read of a copy that may have been dropped. A preloaded copy is left to the preload. */
     private void restartStandbys() {
         closeStandbys();

@@ -69,6 +69,11 @@ public final class RecordBatchWriter {
         resetBatch();
     }
 
+    /** Drops the reference to the sink, until the next {@link #start}. */
+    public void releaseSink() {
+        sink = null;
+    }
+
     /**
      * Sets the timestamp of the following rows; it does not decrease within a batch. Kafka has no negative timestamps,
      * so such rows get 0 and a batch of their own, whose base offset holds the true value until the log assigns offsets.

@@ -7,7 +7,7 @@ import dev.gangway.operators.format.RecordBatchWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes {@link CountRecords} as rows. Reusable: call {@link #start}, write rows, then {@link #finishBatch}. */
+/** Writes {@link CountRecords} as rows. Reusable: call {@link #start}, write rows, {@link #finishBatch}, then {@link #releaseReferences}. */
 final class CountRowWriter {
     private final RecordBatchWriter batches = new RecordBatchWriter();
     private final Key key = new Key();
@@ -55,5 +55,12 @@ final class CountRowWriter {
 
     void finishBatch() {
         batches.finishBatch();
+    }
+
+    /** Drops the arguments of {@link #start}. This writer outlives jobs, and they refer to all of a job's state. */
+    void releaseReferences() {
+        encoder = null;
+        ruleRows = null;
+        batches.releaseSink();
     }
 }

@@ -307,6 +307,14 @@ public final class WindowKeyGroup implements DeferredState {
     private boolean advanceWindow(long targetEnd, long suppressedThrough, long workLimit, BatchSink rows) {
         CountRowWriter rowWriter = scratch.rowWriter;
         rowWriter.start(rowEncoder, ruleRows, rows, keyGroup);
+        try {
+            return writeWindowEnds(targetEnd, suppressedThrough, workLimit, rowWriter);
+        } finally {
+            rowWriter.releaseReferences();
+        }
+    }
+
+    private boolean writeWindowEnds(long targetEnd, long suppressedThrough, long workLimit, CountRowWriter rowWriter) {
         long windowEnd = findNextWindowEnd(suppressedThrough);
         do {
             boolean hasRows = windowEnd > suppressedThrough;

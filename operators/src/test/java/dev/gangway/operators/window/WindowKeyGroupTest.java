@@ -10,6 +10,9 @@ import dev.gangway.operators.state.ChangelogWriter;
 import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WindowKeyGroupTest {
@@ -33,6 +36,25 @@ class WindowKeyGroupTest {
         }
 
         assertThat(group.getMemory().getUsedBytes()).isLessThan(ownerBytes / 4);
+    }
+
+    @Test
+    void threadKeepsNoReferenceToTheSink() {
+        WeakReference<List<byte[]>> rows = emitIntoNewList();
+
+        System.gc();
+
+        assertThat(rows.get()).isNull();
+    }
+
+    private WeakReference<List<byte[]>> emitIntoNewList() {
+        JobSpec.Window window = Jobs.createWindow(1, JobSpec.Emit.ON_EVENT, 1, 1000L);
+        WindowKeyGroup group = new WindowKeyGroup(Jobs.createJob(1, 10, window), window, 0, Watermarks.MIN, memory);
+        writeBatch(0, (keyGroup, batch, offset, length) -> group.applyChangelog(batch, offset, length));
+        List<byte[]> rows = new ArrayList<>();
+        group.emitRows(10, Integer.MAX_VALUE, BatchSink.collectInto(rows));
+        assertThat(rows).isNotEmpty();
+        return new WeakReference<>(rows);
     }
 
     /** 100 new keys at {@code time}. */

@@ -1,6 +1,7 @@
 package dev.gangway.worker.log;
 
 import dev.gangway.operators.output.RangeCutter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -36,6 +37,7 @@ public final class OutputAppender {
     private final long epochIntervalNs;
     private final long maxPendingBytes;
     private final int maxRangeBytes;
+    private final MemoryAccount loopMemory;
     private final Runnable progressListener;
     private final Consumer<String> dataLossListener;
     private final Map<Integer, ShardAppender> shardsById = new TreeMap<>();
@@ -56,6 +58,7 @@ public final class OutputAppender {
             int epochIntervalMs,
             long maxPendingBytes,
             int maxRangeBytes,
+            MemoryAccount loopMemory,
             Runnable progressListener,
             Consumer<String> dataLossListener) {
         this.loop = loop;
@@ -66,6 +69,7 @@ public final class OutputAppender {
         changelogDueNs = loop.getNanoTime();
         this.maxPendingBytes = maxPendingBytes;
         this.maxRangeBytes = maxRangeBytes;
+        this.loopMemory = loopMemory;
         this.progressListener = progressListener;
         this.dataLossListener = dataLossListener;
     }
@@ -183,6 +187,10 @@ public final class OutputAppender {
             writersWithRanges.add(writer);
             unsentBytes += byteCount;
             pendingBytes += byteCount;
+        }
+
+        MemoryAccount getLoopMemory() {
+            return loopMemory;
         }
 
         void addPendingBytes(long byteCount) {

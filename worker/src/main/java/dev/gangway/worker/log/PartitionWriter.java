@@ -4,6 +4,7 @@ import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.output.BatchRange;
 import dev.gangway.operators.output.RangeCutter;
 import dev.gangway.operators.output.RowCutter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.job.Watermarks;
@@ -31,6 +32,9 @@ public final class PartitionWriter implements BatchSink {
     /** Half of a frame. Only a changelog batch can be larger, since it cannot be cut within a step. */
     static final int MAX_BATCH_BYTES = Network.MAX_FRAME_BYTES / 2;
 
+    /** {@link RowCutter} keeps the rows, an index of them, and a sorted copy. */
+    private static final int CUT_MEMORY_FACTOR = 3;
+
     private final OutputAppender.ShardAppender shard;
     private final int topicId;
     private final int partition;
@@ -42,6 +46,7 @@ public final class PartitionWriter implements BatchSink {
 
     private final ArrayDeque<BatchRange> unsentRanges = new ArrayDeque<>(2);
     private List<byte[]> openBatches = new ArrayList<>(1);
+    private long openBytes;
     private OutputPosition sealedEnd;
     /** The highest durable position that the log has reported. */
     private OutputPosition logPosition = OutputPosition.MIN;
@@ -84,6 +89,21 @@ public final class PartitionWriter implements BatchSink {
                             + ". Submit the job with a higher max_parallelism, or use finer event times");
         } else if (topicId != Deployment.NO_TOPIC) {
             openBatches.add(batch);
+            openBytes += batch.length;
+            if (openBytes > MAX_RANGE_BYTES && cutter instanceof RowCutter) {
+                requireMemoryForCut();
+            }
+        }
+    }
+
+    /** Operators cannot pause within the rows of one time. No account counts them, so they may use the heap's reserve. */
+    private void requireMemoryForCut() {
+        MemoryAccount memory = shard.getLoopMemory();
+        long excessBytes = CUT_MEMORY_FACTOR * openBytes - (memory.getLimitBytes() - memory.getUsedBytes());
+        if (excessBytes > memory.getLimitBytes() / 4) {
+            throw new StateLimitException("the rows of keyGroup=" + partition + " for one time exceed "
+                    + (openBytes >> 20) + " MiB, which does not fit into the memory limit of "
+                    + (memory.getLimitBytes() >> 20) + " MiB; give the workers more memory, then resume the job");
         }
     }
 
@@ -96,6 +116,7 @@ public final class PartitionWriter implements BatchSink {
         if (!openBatches.isEmpty()) {
             addRange(new BatchRange(sealedEnd, time == Watermarks.MAX ? findEndOfRows() : end, openBatches));
             openBatches = new ArrayList<>(1);
+            openBytes = 0;
         }
         sealedEnd = end;
     }

@@ -75,6 +75,14 @@ public final class ReplicaStore {
         return memory.getUsedBytes();
     }
 
+    /** The part of {@link #getMemoryBytes} that cannot be dropped. */
+    public long getOwnedBytes() {
+        return replicas.values().stream()
+                .filter(replica -> isOwned(replica.getId()))
+                .mapToLong(replica -> replica.getState().getMemory().getUsedBytes())
+                .sum();
+    }
+
     /** Drops all replicas. The store is not used again. */
     public void close() {
         replicas.clear();

@@ -98,6 +98,7 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 deployment.computeEpochIntervalMs(),
                 budget.computeAppendBytes(),
                 services.policy().getMaxRangeBytes(),
+                services.memory(),
                 this::handleAppended,
                 this::failPermanently);
         changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.output.RowCutter;
 import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.operators.state.StateLimitException;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
@@ -15,15 +17,36 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BatchLimitTest {
-    @Test
-    void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
+    private static final int TOPIC_ID = 1;
+
+    private final MemoryAccount memory = MemoryAccount.createRoot(64 << 20);
+
+    private OutputAppender createAppender(TopicKind kind) {
         Environment environment = new Simulator(1).addHost("worker").start().createEnvironment();
         LogClient log = new LogClient(environment);
-        TopicInfo topic = new TopicInfo(1, "changelog", TopicKind.CHANGELOG, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
+        TopicInfo topic = new TopicInfo(TOPIC_ID, "topic", kind, 4, List.of(1), 1000, TopicInfo.UNLIMITED);
         log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-        OutputAppender appender =
-                new OutputAppender(environment.loop(), log, 1, 10, 50, 1 << 20, 1 << 20, () -> {}, reason -> {});
-        BatchSink changelog = appender.createWriter(topic.id(), 3, ChangelogBatches::cutRange, 0, 0);
+        return new OutputAppender(environment.loop(), log, 1, 10, 50, 1 << 20, 1 << 20, memory, () -> {}, reason -> {});
+    }
+
+    @Test
+    void rowsOfOneTimeThatExceedTheFreeMemoryFailTheJob() {
+        PartitionWriter rows = createAppender(TopicKind.OUTPUT).createWriter(TOPIC_ID, 3, RowCutter.COUNTS, 0, 0);
+        memory.addBytes(32 << 20);
+        byte[] batch = new byte[1 << 20];
+        for (int batchCount = 0; batchCount < 16; batchCount++) {
+            rows.addBatch(batch);
+        }
+
+        assertThatThrownBy(() -> rows.addBatch(batch))
+                .isInstanceOf(StateLimitException.class)
+                .hasMessageContainingAll("keyGroup=3", "17 MiB", "memory limit of 64 MiB");
+    }
+
+    @Test
+    void batchThatFitsNoFrameIsRefusedBeforeItIsSent() {
+        OutputAppender appender = createAppender(TopicKind.CHANGELOG);
+        BatchSink changelog = appender.createWriter(TOPIC_ID, 3, ChangelogBatches::cutRange, 0, 0);
         byte[] batch = new byte[PartitionWriter.MAX_BATCH_BYTES + 1];
 
         assertThatThrownBy(() -> changelog.writeBatch(3, batch, 0, batch.length))

@@ -3,6 +3,7 @@ package dev.gangway.worker.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.state.ChangelogBatches;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -33,6 +34,7 @@ class ChangelogPacingTest {
                 EPOCH_INTERVAL_MS,
                 1 << 20,
                 1 << 20,
+                MemoryAccount.createUnlimited(),
                 () -> {},
                 reason -> {});
         PartitionWriter writer = appender.createWriter(topic.id(), 0, ChangelogBatches::cutRange, 0, Watermarks.MIN);

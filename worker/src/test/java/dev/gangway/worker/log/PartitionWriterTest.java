@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.operators.format.RecordBatchWriter;
 import dev.gangway.operators.output.RowCutter;
+import dev.gangway.operators.state.MemoryAccount;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
@@ -103,7 +104,17 @@ class PartitionWriterTest {
             LogClient log = new LogClient(environment);
             TopicInfo topic = new TopicInfo(1, "rows", TopicKind.OUTPUT, 1, List.of(1), 1000, TopicInfo.UNLIMITED);
             log.updateTopology(new LogTopology("cluster", 1, List.of(), List.of(topic), List.of()));
-            appender = new OutputAppender(environment.loop(), log, 1, 10, 50, 1, maxRangeBytes, () -> {}, reason -> {});
+            appender = new OutputAppender(
+                    environment.loop(),
+                    log,
+                    1,
+                    10,
+                    50,
+                    1,
+                    maxRangeBytes,
+                    MemoryAccount.createUnlimited(),
+                    () -> {},
+                    reason -> {});
             writer = appender.createWriter(topic.id(), 0, RowCutter.EVENTS, 0, Watermarks.MIN);
         }
 
