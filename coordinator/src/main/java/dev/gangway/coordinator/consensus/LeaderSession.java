@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +29,10 @@ final class LeaderSession {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
     private static final int MAX_QUEUED_PROPOSALS = 4096;
 
+    /** Ratis rejects a proposal while 64 MiB of them are uncommitted, and one command may have more. */
+    private static final int MAX_SUBMITTED_BYTES = 8 << 20;
+
+    private final Semaphore submissionBytes = new Semaphore(MAX_SUBMITTED_BYTES);
     private final ClientId clientId = ClientId.randomId();
     private final RaftServer.Division division;
     private final StateMachineRelay relay;
@@ -72,6 +77,12 @@ final class LeaderSession {
     }
 
     private void submitCommand(long callId, byte[] command) {
+        int byteCount = command.length;
+        submissionBytes.acquireUninterruptibly(byteCount);
+        if (ended) {
+            submissionBytes.release(byteCount);
+            return;
+        }
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(division.getId())
@@ -85,6 +96,7 @@ final class LeaderSession {
             var unused = division.getRaftServer()
                     .submitClientRequestAsync(request)
                     .whenComplete((reply, error) -> {
+                        submissionBytes.release(byteCount);
                         if (error == null && reply.isSuccess()) {
                             recordApplied();
                         } else {
@@ -136,6 +148,7 @@ final class LeaderSession {
             relay.announceFollowing(null);
             ended = true;
             proposerThread.shutdown();
+            submissionBytes.release(MAX_SUBMITTED_BYTES);
         }
     }
 }

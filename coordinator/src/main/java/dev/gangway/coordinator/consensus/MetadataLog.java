@@ -8,7 +8,15 @@ import org.jspecify.annotations.Nullable;
  * implementation keeps a replica whose disk may be old or empty from voting until it has caught up.
  */
 public interface MetadataLog {
+    /** The log keeps a fixed number of entries behind a snapshot, so this also bounds its disk space. */
+    int MAX_ENTRY_BYTES = 256 << 10;
+
     void start(StateMachine stateMachine);
+
+    /** The limit of one {@link #appendCommand}. */
+    default int getMaxEntryBytes() {
+        return MAX_ENTRY_BYTES;
+    }
 
     /**
      * Proposes {@code command}; only the leader may. Commands are applied in proposal order. Each is applied at most

@@ -67,8 +67,9 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
 
     @Override
     public void appendCommand(byte[] command) {
-        if (command.length == 0) {
-            throw new IllegalArgumentException("command must not be empty");
+        if (command.length == 0 || command.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "command must have 1 to " + MAX_ENTRY_BYTES + " bytes, but has " + command.length);
         }
         LeaderSession session = Objects.requireNonNull(relay).getAnnouncedSession();
         if (session == null) {

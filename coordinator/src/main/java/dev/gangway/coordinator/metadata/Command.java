@@ -3,7 +3,7 @@ package dev.gangway.coordinator.metadata;
 import java.util.List;
 
 /**
- * One entry of the consensus log: changes that apply together or not at all.
+ * Changes that apply together or not at all: one entry of the consensus log, or several {@link CommandFragments}.
  *
  * @param id random
  * @param previousId the command applies only directly after the command with this id, which is the state that the

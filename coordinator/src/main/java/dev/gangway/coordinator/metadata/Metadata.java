@@ -35,6 +35,7 @@ public final class Metadata {
     private final Map<String, ExclusionRecord> exclusions = new TreeMap<>();
     private final RequestRecords requests = new RequestRecords();
     private final LossRecords lossRecords = new LossRecords();
+    private final CommandFragments commandFragments = new CommandFragments();
     private IncidentHistory incidents = IncidentHistory.EMPTY;
     private @Nullable String clusterId;
     private long lastCommandId;
@@ -61,6 +62,7 @@ public final class Metadata {
             lossRecords.restoreFrom(snapshot.lossRecords());
         }
         incidents = snapshot.incidents();
+        commandFragments.restoreFrom(snapshot.commandFragments());
         clusterId = snapshot.clusterId();
         lastCommandId = snapshot.lastCommandId();
         topologyVersion = snapshot.topologyVersion();
@@ -91,7 +93,8 @@ public final class Metadata {
                 requests.toStored(),
                 List.copyOf(exclusions.values()),
                 lossRecords.toStored(),
-                incidents);
+                incidents,
+                commandFragments.toStored());
     }
 
     /** Returns false, and changes nothing, if {@code command} was decided on another state. */
@@ -103,6 +106,10 @@ public final class Metadata {
         lastCommandId = command.id();
         lossRecords.setHistory(lossRecords.getHistory().countCommand());
         return true;
+    }
+
+    CommandFragments getCommandFragments() {
+        return commandFragments;
     }
 
     long getLastCommandId() {

@@ -43,7 +43,11 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     }
 
     @Override
-    public void applyCommand(byte[] bytes) {
+    public void applyCommand(byte[] entry) {
+        byte[] bytes = metadata.getCommandFragments().addEntry(entry);
+        if (bytes == null) {
+            return;
+        }
         Command command = MetadataCodec.decodeValue(bytes, Command.class);
         Rollback previousRollback = metadata.getLossRecords().getRollback();
         if (!metadata.applyCommand(command) || active == null) {

@@ -26,6 +26,9 @@ final class MetadataUpgrade {
                 requests.addObject().put("id", id.asText()).putNull("digest").putNull("refusal");
             }
         }
+        if (version < 4 && type == Snapshot.class) {
+            record.putArray("commandFragments");
+        }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
                 ((ObjectNode) source)

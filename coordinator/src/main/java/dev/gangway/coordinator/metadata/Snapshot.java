@@ -26,4 +26,5 @@ record Snapshot(
         RequestRecords.Stored requests,
         List<ExclusionRecord> exclusions,
         LossRecords.@Nullable Stored lossRecords,
-        IncidentHistory incidents) {}
+        IncidentHistory incidents,
+        List<byte[]> commandFragments) {}
