@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the local address at which this coordinator's entry of {@code replicas} arrives; null if they are equal
  * @param dataDirectory used by this replica alone; it may be missing, empty or old
  * @param credentials null for plaintext
- * @param snapshotIntervalEntries the number of log entries between two snapshots
+ * @param snapshotIntervalEntries the maximum number of log entries between two snapshots
  */
 public record ConsensusConfig(
         String nodeId,
@@ -26,6 +26,7 @@ public record ConsensusConfig(
         @Nullable TlsCredentials credentials,
         int snapshotIntervalEntries) {
     private static final int DEFAULT_SNAPSHOT_INTERVAL_ENTRIES = 8192;
+    private static final long SNAPSHOT_INTERVAL_BYTES_PER_ENTRY = 4096;
 
     public ConsensusConfig {
         if (!replicas.containsKey(nodeId)) {
@@ -50,6 +51,11 @@ public record ConsensusConfig(
 
     Address getAddress(String replicaId) {
         return Objects.requireNonNull(replicas.get(replicaId), () -> "unknown coordinator nodeId=" + replicaId);
+    }
+
+    /** Larger entries end the interval earlier, at this total size. */
+    long countSnapshotIntervalBytes() {
+        return SNAPSHOT_INTERVAL_BYTES_PER_ENTRY * snapshotIntervalEntries;
     }
 
     int countMajority() {

@@ -1,5 +1,8 @@
 package dev.gangway.coordinator.consensus;
 
+import java.nio.file.Files;
+import java.util.function.Function;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Incarnation implements AutoCloseable {
     private static final long TRANSFER_TIMEOUT_MS = 1000;
+    private static final long SNAPSHOT_TIMEOUT_MS = 10_000;
 
     private final String id = UUID.randomUUID().toString();
     private final ClientId clientId = ClientId.randomId();
@@ -51,10 +55,11 @@ final class Incarnation implements AutoCloseable {
     private final String peerId;
     private final RaftServer server;
     private volatile @Nullable GroupIdentity group;
-    private volatile byte @Nullable [] initialSnapshot;
+    private volatile @Nullable StoredContent initialSnapshot;
     private volatile @Nullable RatisStateMachine stateMachine;
     private volatile RaftServer.@Nullable Division division;
     private volatile @Nullable String waitReason;
+    private CompletableFuture<?> pendingSnapshot = CompletableFuture.completedFuture(null);
     private long nextCallId;
 
     Incarnation(ConsensusConfig config, ReplicaDirectory store, StateMachineRelay relay, Set<Consent> consents)
@@ -79,7 +84,8 @@ final class Incarnation implements AutoCloseable {
                                 config,
                                 this::getStatus,
                                 storedLogs,
-                                requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null)));
+                                requestedGroup -> requestedGroup.equals(group) ? initialSnapshot : null,
+                                store.getInitialSnapshotFile(id))));
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(peerId))
                 .setProperties(RatisSettings.createProperties(config, store.getIncarnationDirectory(id)))
@@ -132,9 +138,20 @@ final class Incarnation implements AutoCloseable {
         return lastEntry == null ? running.getStateMachine().getLastAppliedTermIndex() : lastEntry;
     }
 
-    /** Founds {@code newGroup} with all of {@code log} as its initial state. */
-    void foundGroup(GroupIdentity newGroup, LogUnion log) throws IOException {
-        initialSnapshot = relay.replayLog(log);
+    /** Founds {@code newGroup} with all of {@code log} as its initial state. {@code readers} locates its contents. */
+    void foundGroup(GroupIdentity newGroup, LogUnion log, Function<StoredContent, StoredContent.ChunkReader> readers)
+            throws IOException {
+        StoredContent snapshot = log.snapshot();
+        storeInitialSnapshot(
+                snapshot == null
+                        ? relay.getEmptySnapshot()
+                        : output -> snapshot.copyBytes(readers.apply(snapshot), output));
+        // Cancelled, because the result would retain the state from before the replay.
+        relay.restoreSnapshot(store.getInitialSnapshotFile(id)).cancel(false);
+        for (StoredContent entry : log.commands()) {
+            relay.replayCommand(StoredLogReader.readCommand(entry, readers.apply(entry)));
+        }
+        initialSnapshot = storeInitialSnapshot(relay.captureSnapshot());
         waitReason = null;
         group = newGroup;
         startDivision(newGroup, newGroup.founders());
@@ -143,8 +160,16 @@ final class Incarnation implements AutoCloseable {
     void acceptFounding(GroupIdentity newGroup, PeerStatusPoller monitor, String sourceNodeId) throws IOException {
         // The incarnation stops being unused before it fetches anything; RecoveryPolicy relies on that.
         group = newGroup;
-        initialSnapshot = monitor.fetchInitialSnapshot(sourceNodeId, newGroup);
+        StoredContent snapshot = monitor.fetchInitialSnapshot(sourceNodeId, newGroup);
+        initialSnapshot =
+                storeInitialSnapshot(output -> snapshot.copyBytes(monitor.createChunkReader(sourceNodeId), output));
         startDivision(newGroup, newGroup.founders());
+    }
+
+    private StoredContent storeInitialSnapshot(StreamedContent snapshot) throws IOException {
+        Files.createDirectories(store.getIncarnationDirectory(id));
+        ChecksummedFile.writePayload(store.getInitialSnapshotFile(id), snapshot);
+        return ChecksummedFile.verifyPayload(store.getInitialSnapshotFile(id));
     }
 
     /** Without a configuration the server neither campaigns nor votes, until the leader adds it. */
@@ -265,6 +290,16 @@ final class Incarnation implements AutoCloseable {
 
     void syncCommitRecord() throws IOException {
         Objects.requireNonNull(stateMachine).syncCommitRecord();
+    }
+
+    /** Ratis itself counts only entries, whatever their size. */
+    void requestSnapshotIfDue() throws IOException {
+        if (division != null
+                && pendingSnapshot.isDone()
+                && Objects.requireNonNull(stateMachine).getBytesSinceSnapshot() >= config.countSnapshotIntervalBytes()) {
+            pendingSnapshot = server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                    clientId, server.getId(), getGroupId(), nextCallId++, SNAPSHOT_TIMEOUT_MS, 1));
+        }
     }
 
     void repairSnapshot() throws IOException {

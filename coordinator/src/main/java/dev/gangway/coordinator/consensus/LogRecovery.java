@@ -1,5 +1,10 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import dev.gangway.coordinator.consensus.StoredContent.ChunkReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +38,8 @@ final class LogRecovery {
             return;
         }
         LogSelection selection = decision.selection();
-        LogUnion log = mergeSelectedLogs(selection);
+        Map<StoredContent, ChunkReader> readers = new HashMap<>();
+        LogUnion log = mergeSelectedLogs(selection, readers);
         if (log.position().compareTo(selection.findRequiredPosition()) < 0) {
             String loss = "the metadata log is damaged on "
                     + String.join(", ", selection.logsByNodeId().keySet()) + ": it was committed through "
@@ -61,22 +67,32 @@ final class LogRecovery {
         incarnation.foundGroup(
                 new GroupIdentity(
                         generation, UUID.randomUUID().getLeastSignificantBits(), decision.founders(), cluster),
-                log);
+                log,
+                content -> Objects.requireNonNull(readers.get(content)));
     }
 
-    private LogUnion mergeSelectedLogs(LogSelection selection) throws IOException {
-        List<StoredLog> logs = new ArrayList<>(incarnation.getStoredLogs());
-        logs.removeIf(log -> !selection.listGroupIds().contains(log.groupId()));
+    /** Adds the reader of each content of the logs to {@code readers}. */
+    private LogUnion mergeSelectedLogs(LogSelection selection, Map<StoredContent, ChunkReader> readers)
+            throws IOException {
+        List<StoredLog> logs = new ArrayList<>();
+        BiConsumer<List<StoredLog>, ChunkReader> addLogs = (storedLogs, reader) -> {
+            for (StoredLog log : storedLogs) {
+                if (selection.listGroupIds().contains(log.groupId())) {
+                    logs.add(log);
+                    log.listContents().forEach(content -> readers.putIfAbsent(content, reader));
+                }
+            }
+        };
+        addLogs.accept(incarnation.getStoredLogs(), ChunkReader.LOCAL);
         LogUnion own = LogUnion.mergeLogs(logs);
         if (own.position().compareTo(selection.findNewestPosition()) >= 0) {
             return own;
         }
         for (String nodeId : selection.logsByNodeId().keySet()) {
             if (!nodeId.equals(config.nodeId())) {
-                logs.addAll(monitor.fetchStoredLogs(nodeId));
+                addLogs.accept(monitor.fetchStoredLogs(nodeId), monitor.createChunkReader(nodeId));
             }
         }
-        logs.removeIf(log -> !selection.listGroupIds().contains(log.groupId()));
         return LogUnion.mergeLogs(logs);
     }
 }

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot null if {@code position} is empty
  * @param commands those after {@code snapshot}; the last ones may be uncommitted
  */
-@SuppressWarnings("ArrayRecordComponent")
-record LogUnion(RaftPosition position, byte @Nullable [] snapshot, List<byte[]> commands) {
+record LogUnion(RaftPosition position, @Nullable StoredContent snapshot, List<StoredContent> commands) {
     private static final LogUnion EMPTY = new LogUnion(RaftPosition.EMPTY, null, List.of());
 
     private record TermIndex(long term, long index) {}
@@ -71,9 +70,9 @@ record LogUnion(RaftPosition position, byte @Nullable [] snapshot, List<byte[]> 
             return EMPTY;
         }
         Link last = findLastLink(snapshot, logs);
-        Deque<byte[]> commands = new ArrayDeque<>();
+        Deque<StoredContent> commands = new ArrayDeque<>();
         for (Link link = last; link.predecessor() != null; link = link.predecessor()) {
-            if (link.entry().content().length > 0) {
+            if (link.entry().content() != null) {
                 commands.addFirst(link.entry().content());
             }
         }

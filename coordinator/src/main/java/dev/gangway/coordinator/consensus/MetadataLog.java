@@ -1,5 +1,10 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +51,30 @@ public interface MetadataLog {
     interface StateMachine {
         void applyCommand(byte[] command);
 
-        byte[] takeSnapshot();
+        /** Returns the current state, which later commands do not affect. It shares its memory with the state. */
+        StreamedContent captureSnapshot();
 
         /** Replaces the whole state. */
-        void restoreSnapshot(byte[] snapshot);
+        void restoreSnapshot(InputStream snapshot) throws IOException;
+
+        /** For a log that keeps its snapshots in memory. */
+        default byte[] takeSnapshot() {
+            try {
+                ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+                captureSnapshot().writeTo(snapshot);
+                return snapshot.toByteArray();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        default void restoreSnapshot(byte[] snapshot) {
+            try {
+                restoreSnapshot(new ByteArrayInputStream(snapshot));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
 
         /**
          * {@code leading} becomes true only after every earlier committed command has been applied.

@@ -174,7 +174,11 @@ final class PeerStatusPoller implements AutoCloseable {
         observations.clear();
     }
 
-    byte[] fetchInitialSnapshot(String nodeId, GroupIdentity group) throws IOException {
+    StoredContent.ChunkReader createChunkReader(String nodeId) {
+        return chunk -> callReplica(nodeId, RecoveryRpc.READ_CHUNK, chunk);
+    }
+
+    StoredContent fetchInitialSnapshot(String nodeId, GroupIdentity group) throws IOException {
         return callReplica(nodeId, RecoveryRpc.GET_INITIAL_SNAPSHOT, group);
     }
 

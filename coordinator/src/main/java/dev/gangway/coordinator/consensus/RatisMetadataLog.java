@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.runtime.EventLoop;
@@ -106,7 +107,7 @@ public final class RatisMetadataLog implements MetadataLog, RecoveryControl, Aut
     }
 
     @Override
-    public CompletableFuture<byte[]> createBackup() {
+    public CompletableFuture<InputStream> createBackup() {
         return callSupervisor(ReplicaSupervisor::createBackup);
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The Ratis settings that differ from its defaults. See journal/consensus-tuning.md. */
 final class RatisSettings {
-    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf("4MB");
+    private static final SizeInBytes MAX_APPEND_SIZE = SizeInBytes.valueOf("4MB");
 
     private RatisSettings() {}
 
@@ -63,7 +63,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         // Composing identifies a batch by its first index, so it would acknowledge a longer resend without storing it.
         RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_APPEND_SIZE);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(512L * snapshotIntervalEntries));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);

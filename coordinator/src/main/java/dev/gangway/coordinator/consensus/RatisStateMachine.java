@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.gangway.runtime.file.FileSync;
 import java.io.File;
 import java.io.IOException;
@@ -34,7 +35,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final StateMachineRelay relay;
-    private final byte @Nullable [] initialSnapshot;
+    private final @Nullable StoredContent initialSnapshot;
+    private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile @Nullable RaftStorage storage;
     private volatile @Nullable SegmentDirectorySync directorySync;
     private volatile @Nullable CommitRecord commitRecord;
@@ -46,7 +48,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private @Nullable SnapshotFile newestSnapshot;
 
     /** {@code initialSnapshot} is null unless the replica is a founder of its group. */
-    RatisStateMachine(StateMachineRelay relay, byte @Nullable [] initialSnapshot) {
+    RatisStateMachine(StateMachineRelay relay, @Nullable StoredContent initialSnapshot) {
         this.relay = relay;
         this.initialSnapshot = initialSnapshot;
     }
@@ -59,9 +61,11 @@ final class RatisStateMachine extends BaseStateMachine {
                 raftStorage.getStorageDir().getCurrentDir().toPath());
         snapshots.init(raftStorage);
         if (initialSnapshot != null) {
-            writeSnapshot(INITIAL_SNAPSHOT_POSITION, initialSnapshot);
+            File file = getSnapshotFile(INITIAL_SNAPSHOT_POSITION);
+            SnapshotFile.writeFile(file, output -> initialSnapshot.copyBytes(StoredContent.ChunkReader.LOCAL, output));
+            snapshots.loadLatestSnapshot();
             setLastAppliedTermIndex(INITIAL_SNAPSHOT_POSITION);
-            relay.restoreSnapshot(initialSnapshot);
+            restoreSnapshot(file);
         }
         Path groupDirectory = raftStorage.getStorageDir().getRoot().toPath();
         commitRecord = new CommitRecord(groupDirectory);
@@ -80,6 +84,7 @@ final class RatisStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         ByteString command = entry.getStateMachineLogEntry().getLogData();
         recordCommit(TermIndex.valueOf(entry));
+        bytesSinceSnapshot.addAndGet(command.size());
         if (!command.isEmpty()) {
             relayUnlessDetached(() -> relay.applyCommand(command.toByteArray()));
         }
@@ -118,30 +123,52 @@ final class RatisStateMachine extends BaseStateMachine {
     public void close() throws IOException {
         try (SegmentDirectorySync openSync = directorySync;
                 CommitRecord openRecord = commitRecord) {
-            // Closes whichever of them has been opened.
+            replaceNewestSnapshot(null);
         }
     }
 
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex position = getLastAppliedTermIndex();
-        byte[] snapshot = relay.takeSnapshot();
+        StreamedContent snapshot = relay.captureSnapshot();
         synchronized (this) {
             if (detached) {
                 return -1;
             }
         }
-        writeSnapshot(position, snapshot);
+        File file = getSnapshotFile(position);
+        synchronized (snapshotLock) {
+            SnapshotFile.writeFile(file, snapshot);
+            replaceNewestSnapshot(new SnapshotFile(file, CompletableFuture.completedFuture(snapshot)));
+            snapshots.loadLatestSnapshot();
+        }
         return position.getIndex();
     }
 
-    private void writeSnapshot(TermIndex position, byte[] snapshot) throws IOException {
-        File file = snapshots.getSnapshotFile(position.getTerm(), position.getIndex());
-        synchronized (snapshotLock) {
-            newestSnapshot = new SnapshotFile(file, snapshot);
-            newestSnapshot.writeFile();
-            snapshots.loadLatestSnapshot();
+    /** The size of the commands that have been applied after the newest snapshot. */
+    long getBytesSinceSnapshot() {
+        return bytesSinceSnapshot.get();
+    }
+
+    private File getSnapshotFile(TermIndex position) {
+        return snapshots.getSnapshotFile(position.getTerm(), position.getIndex());
+    }
+
+    private void restoreSnapshot(File file) throws IOException {
+        // The heap may not hold both states.
+        replaceNewestSnapshot(null);
+        SnapshotFile restored;
+        synchronized (this) {
+            restored = detached ? null : new SnapshotFile(file, relay.restoreSnapshot(file.toPath()));
         }
+        replaceNewestSnapshot(restored);
+    }
+
+    private void replaceNewestSnapshot(@Nullable SnapshotFile snapshot) {
+        synchronized (snapshotLock) {
+            newestSnapshot = snapshot;
+        }
+        bytesSinceSnapshot.set(0);
     }
 
     /** Rewrites the snapshot that a leader sends to a new or lagging replica, if its file is damaged. */
@@ -173,12 +200,9 @@ final class RatisStateMachine extends BaseStateMachine {
                 Objects.requireNonNull(storage).getStorageDir().getRoot().toPath());
         getLifeCycle().startAndTransition(() -> {});
         SingleFileSnapshotInfo latest = snapshots.loadLatestSnapshot();
-        byte[] snapshot = ChecksummedFile.readPayload(latest.getFile().getPath());
-        synchronized (snapshotLock) {
-            newestSnapshot = new SnapshotFile(latest.getFile().getPath().toFile(), snapshot);
-        }
+        ChecksummedFile.verifyPayload(latest.getFile().getPath());
         recordCommit(latest.getTermIndex());
-        relayUnlessDetached(() -> relay.restoreSnapshot(snapshot));
+        restoreSnapshot(latest.getFile().getPath().toFile());
         setLastAppliedTermIndex(latest.getTermIndex());
     }
 

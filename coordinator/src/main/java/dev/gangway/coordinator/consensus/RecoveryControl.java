@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,6 @@ public interface RecoveryControl {
      */
     CompletableFuture<Void> giveConsent(Consent consent);
 
-    /** Returns the content of a {@link MetadataBackup} file. Fails with an {@link AdminException} on a follower. */
-    CompletableFuture<byte[]> createBackup();
+    /** Returns the content of a {@link MetadataBackup} file, which the caller closes. Fails with an {@link AdminException} on a follower. */
+    CompletableFuture<InputStream> createBackup();
 }

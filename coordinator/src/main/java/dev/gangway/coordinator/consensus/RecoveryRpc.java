@@ -1,5 +1,9 @@
 package dev.gangway.coordinator.consensus;
 
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.HashSet;
+import dev.gangway.coordinator.consensus.StoredContent.FileRange;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.gangway.runtime.Address;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The gRPC service that replicas use to find a group. It shares Ratis's port, and its name carries its version. */
 final class RecoveryRpc {
-    static final String SERVICE_NAME = "gangway.Recovery.v2";
+    static final String SERVICE_NAME = "gangway.Recovery.v3";
 
     static final ObjectMapper MAPPER = new CBORMapper();
 
@@ -33,8 +37,12 @@ final class RecoveryRpc {
     static final MethodDescriptor<Recipient, StoredLog[]> GET_STORED_LOGS =
             describeMethod("GetStoredLogs", Recipient.class, StoredLog[].class);
 
-    static final MethodDescriptor<GroupIdentity, byte[]> GET_INITIAL_SNAPSHOT =
-            describeMethod("GetInitialSnapshot", GroupIdentity.class, byte[].class);
+    static final MethodDescriptor<GroupIdentity, StoredContent> GET_INITIAL_SNAPSHOT =
+            describeMethod("GetInitialSnapshot", GroupIdentity.class, StoredContent.class);
+
+    /** Reads only the files that the other responses name. */
+    static final MethodDescriptor<FileRange, byte[]> READ_CHUNK =
+            describeMethod("ReadChunk", FileRange.class, byte[].class);
 
     private RecoveryRpc() {}
 
@@ -47,7 +55,12 @@ final class RecoveryRpc {
             ConsensusConfig config,
             Supplier<ReplicaStatus> getStatus,
             List<StoredLog> storedLogs,
-            Function<GroupIdentity, byte @Nullable []> getInitialSnapshot) {
+            Function<GroupIdentity, @Nullable StoredContent> getInitialSnapshot,
+            Path initialSnapshotFile) {
+        Set<String> readablePaths = new HashSet<>(Set.of(initialSnapshotFile.toString()));
+        storedLogs.stream()
+                .flatMap(StoredLog::listContents)
+                .forEach(content -> readablePaths.add(content.range().path()));
         Recipient self = new Recipient(config.nodeId(), config.replicas());
         return ServerServiceDefinition.builder(SERVICE_NAME)
                 .addMethod(
@@ -62,7 +75,19 @@ final class RecoveryRpc {
                         GET_INITIAL_SNAPSHOT,
                         ServerCalls.asyncUnaryCall(
                                 (group, caller) -> sendResponse(caller, getInitialSnapshot.apply(group))))
+                .addMethod(
+                        READ_CHUNK,
+                        ServerCalls.asyncUnaryCall((chunk, caller) -> sendChunk(caller, chunk, readablePaths)))
                 .build();
+    }
+
+    private static void sendChunk(StreamObserver<byte[]> caller, FileRange chunk, Set<String> readablePaths) {
+        boolean permitted = readablePaths.contains(chunk.path()) && chunk.length() <= StoredContent.MAX_CHUNK_BYTES;
+        try {
+            sendResponse(caller, permitted ? chunk.readBytes() : null);
+        } catch (IOException e) {
+            caller.onError(Status.DATA_LOSS.withDescription(e.toString()).asException());
+        }
     }
 
     private static <R> void sendResponse(StreamObserver<R> caller, @Nullable R response) {

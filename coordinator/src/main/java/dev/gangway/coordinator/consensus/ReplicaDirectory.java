@@ -30,8 +30,10 @@ import org.slf4j.LoggerFactory;
  *   <caption>Layout</caption>
  *   <tr><td>{@code generation}<td>the format version and the highest generation used
  *   <tr><td>{@code incarnations/ID/cluster}<td>the {@link ClusterIdentity} of one incarnation
+ *   <tr><td>{@code incarnations/ID/initial}<td>the snapshot with which it founded its group; only the founders read it
  *   <tr><td>{@code incarnations/ID/GROUP}<td>its Ratis storage and {@link CommitRecord}, kept until a later one is more complete
  *   <tr><td>{@code foreign/ID}<td>an incarnation that is not known to belong to this cluster; never read or deleted
+ *   <tr><td>{@code temporary}<td>the files of a backup while it is encoded
  * </table>
  */
 final class ReplicaDirectory implements AutoCloseable {
@@ -144,6 +146,14 @@ final class ReplicaDirectory implements AutoCloseable {
 
     Path getIncarnationDirectory(String incarnationId) {
         return incarnationsDirectory.resolve(incarnationId);
+    }
+
+    Path getInitialSnapshotFile(String incarnationId) {
+        return getIncarnationDirectory(incarnationId).resolve("initial");
+    }
+
+    Path createTemporaryDirectory() throws IOException {
+        return Files.createDirectories(incarnationsDirectory.resolveSibling("temporary"), OWNER_ONLY);
     }
 
     long getHighestGeneration() {

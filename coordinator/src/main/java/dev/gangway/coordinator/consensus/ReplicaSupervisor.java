@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
@@ -99,6 +100,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (hasLeader(incarnation) || System.nanoTime() - consentNs > CONSENT_TIMEOUT_NS) {
             consents.clear();
         }
+        incarnation.requestSnapshotIfDue();
         ReplicaStatus self = incarnation.getStatus();
         role = self.role();
         RecoveryPolicy.Decision decision = current.policy()
@@ -197,21 +199,37 @@ final class ReplicaSupervisor implements AutoCloseable {
         });
     }
 
-    CompletableFuture<byte[]> createBackup() {
-        return CompletableFuture.supplyAsync(this::encodeBackup, thread);
+    /** The encoding has a thread of its own, because the supervision must not pause for it. */
+    CompletableFuture<InputStream> createBackup() {
+        return CompletableFuture.supplyAsync(this::captureBackup, thread)
+                .thenApplyAsync(this::encodeBackup, task -> new Thread(task, "consensus-backup").start());
     }
 
+    private record CapturedBackup(GroupIdentity group, StreamedContent snapshot) {}
+
     /** The incarnation cannot change meanwhile, so the snapshot is a committed state of its group. */
-    private byte[] encodeBackup() {
+    private CapturedBackup captureBackup() {
         ReplicaStatus self = running == null ? null : running.incarnation().getStatus();
         if (self == null || self.role() != ReplicaStatus.Role.LEADER) {
             throw new AdminException(AdminError.Kind.NOT_LEADER, "coordinator " + config.nodeId() + " is not active");
         }
         try {
-            return MetadataBackup.encodeBackup(Objects.requireNonNull(self.group()), relay.takeSnapshot());
+            return new CapturedBackup(Objects.requireNonNull(self.group()), relay.captureSnapshot());
         } catch (IOException e) {
-            throw new AdminException(AdminError.Kind.UNAVAILABLE, "the backup failed: " + e.getMessage());
+            throw createBackupFailure(e);
         }
+    }
+
+    private InputStream encodeBackup(CapturedBackup backup) {
+        try {
+            return MetadataBackup.encodeBackup(backup.group(), backup.snapshot(), store);
+        } catch (IOException e) {
+            throw createBackupFailure(e);
+        }
+    }
+
+    private static AdminException createBackupFailure(IOException cause) {
+        return new AdminException(AdminError.Kind.UNAVAILABLE, "the backup failed: " + cause.getMessage());
     }
 
     CompletableFuture<Void> giveConsent(Consent consent) {

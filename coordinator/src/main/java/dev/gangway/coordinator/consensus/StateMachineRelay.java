@@ -1,5 +1,9 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.function.Supplier;
 import dev.gangway.runtime.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The queue is bounded by the snapshot interval, because Ratis stops applying while it waits for a snapshot.
  */
 final class StateMachineRelay {
-    private static final long CALL_TIMEOUT_S = 5;
+    private static final long CLOSE_CHECK_INTERVAL_MS = 100;
 
     private final EventLoop loop;
     private final MetadataLog.StateMachine stateMachine;
-    private final byte[] emptySnapshot;
+    private final StreamedContent emptySnapshot;
 
     /** Event loop only: the session in which the state machine believes that it leads. */
     private @Nullable LeaderSession announcedSession;
@@ -32,7 +36,7 @@ final class StateMachineRelay {
     StateMachineRelay(EventLoop loop, MetadataLog.StateMachine stateMachine) {
         this.loop = loop;
         this.stateMachine = stateMachine;
-        emptySnapshot = stateMachine.takeSnapshot();
+        emptySnapshot = stateMachine.captureSnapshot();
     }
 
     void setIdentity(String clusterId) {
@@ -48,29 +52,55 @@ final class StateMachineRelay {
         runOnLoop(() -> stateMachine.applyCommand(command));
     }
 
-    void restoreSnapshot(byte[] snapshot) {
-        runOnLoop(() -> stateMachine.restoreSnapshot(snapshot));
+    /** Returns the restored state, as {@link #captureSnapshot} would. {@code file} is a {@link ChecksummedFile}. */
+    CompletableFuture<StreamedContent> restoreSnapshot(Path file) throws IOException {
+        InputStream snapshot = ChecksummedFile.openPayload(file);
+        CompletableFuture<StreamedContent> restored = new CompletableFuture<>();
+        runOnLoop(() -> {
+            try (snapshot) {
+                stateMachine.restoreSnapshot(snapshot);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            restored.complete(stateMachine.captureSnapshot());
+        });
+        return restored;
+    }
+
+    StreamedContent getEmptySnapshot() {
+        return emptySnapshot;
     }
 
     /** Blocks until the snapshot covers every command passed so far. */
-    byte[] takeSnapshot() throws IOException {
-        CompletableFuture<byte[]> snapshot = new CompletableFuture<>();
-        runOnLoop(() -> snapshot.complete(stateMachine.takeSnapshot()));
-        try {
-            return snapshot.get(CALL_TIMEOUT_S, TimeUnit.SECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("interrupted while waiting for a snapshot", e);
-        } catch (ExecutionException | TimeoutException e) {
-            throw new IOException("the event loop took no snapshot within " + CALL_TIMEOUT_S + " s", e);
-        }
+    StreamedContent captureSnapshot() throws IOException {
+        return callOnLoop(stateMachine::captureSnapshot);
     }
 
-    /** Returns the state at the end of {@code log}. */
-    byte[] replayLog(LogUnion log) throws IOException {
-        restoreSnapshot(log.snapshot() == null ? emptySnapshot : log.snapshot());
-        log.commands().forEach(this::applyCommand);
-        return takeSnapshot();
+    /** Blocks until {@code command} has been applied, so that a replay keeps only one in memory. */
+    void replayCommand(byte[] command) throws IOException {
+        callOnLoop(() -> {
+            stateMachine.applyCommand(command);
+            return true;
+        });
+    }
+
+    /** Has no timeout: the duration depends on the size of the state, and a retry would take no less. */
+    private <T> T callOnLoop(Supplier<T> task) throws IOException {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        runOnLoop(() -> result.complete(task.get()));
+        while (!closed) {
+            try {
+                return result.get(CLOSE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                // A closed relay never runs the task, so the loop checks for that.
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new IOException("interrupted while waiting for the event loop", e);
+            } catch (ExecutionException e) {
+                throw new IOException(e);
+            }
+        }
+        throw new IOException("the metadata log is closed");
     }
 
     void announceLeading(LeaderSession session, String nodeId) {

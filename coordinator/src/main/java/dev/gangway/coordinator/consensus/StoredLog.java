@@ -1,11 +1,12 @@
 package dev.gangway.coordinator.consensus;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The intact parts of the log of an earlier incarnation, read without starting Ratis on it.
+ * The intact parts of the log of an earlier incarnation, read without starting Ratis on it. Their contents stay on disk.
  *
  * @param cluster null if its file is damaged, or the data directory had a format version below 3
  * @param snapshot the newest intact one
@@ -20,9 +21,8 @@ record StoredLog(
         List<Entry> entries,
         RaftPosition lastPosition,
         @Nullable RaftPosition recordedCommit) {
-    /** A snapshot, or a log entry. The {@code content} of an entry without a command is empty. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Entry(long term, long index, byte[] content) {}
+    /** A snapshot, or a log entry. The {@code content} of an entry without a command is null. */
+    record Entry(long term, long index, @Nullable StoredContent content) {}
 
     /**
      * What other replicas need to know of a stored log.
@@ -36,6 +36,11 @@ record StoredLog(
             RaftPosition lastPosition,
             RaftPosition requiredPosition,
             boolean witness) {}
+
+    Stream<StoredContent> listContents() {
+        return Stream.concat(Stream.ofNullable(snapshot), entries.stream())
+                .flatMap(entry -> Stream.ofNullable(entry.content()));
+    }
 
     /** Whether this log can be read to its end without another replica. */
     boolean checkIntact() {

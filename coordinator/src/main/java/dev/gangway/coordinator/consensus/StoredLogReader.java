@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -71,6 +72,16 @@ final class StoredLogReader {
                 commit == null ? null : RaftPosition.createInGroup(groupId, commit.getTerm(), commit.getIndex()));
     }
 
+    /** Returns the command of a log entry. */
+    static byte[] readCommand(StoredContent entry, StoredContent.ChunkReader reader) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        entry.copyBytes(reader, bytes);
+        return LogEntryProto.parseFrom(bytes.toByteArray())
+                .getStateMachineLogEntry()
+                .getLogData()
+                .toByteArray();
+    }
+
     private void readSnapshot() throws IOException {
         List<File> newestFirst = ReplicaDirectory.listDirectory(groupDirectory.resolve("sm")).stream()
                 .map(Path::toFile)
@@ -85,7 +96,7 @@ final class StoredLogReader {
             newestSnapshot = Collections.max(List.of(newestSnapshot, position));
             try {
                 snapshot = new StoredLog.Entry(
-                        position.getTerm(), position.getIndex(), ChecksummedFile.readPayload(file.toPath()));
+                        position.getTerm(), position.getIndex(), ChecksummedFile.verifyPayload(file.toPath()));
                 return;
             } catch (IOException e) {
                 LOG.warn("Skipping a damaged metadata snapshot: {}", e.toString());
@@ -104,7 +115,7 @@ final class StoredLogReader {
         }
         int invalidByteCount = 0;
         for (int offset = SegmentedRaftLogFormat.getHeaderLength(); offset < segment.length; ) {
-            int entryBytes = segment[offset] == 0 ? 0 : readEntry(segment, offset);
+            int entryBytes = segment[offset] == 0 ? 0 : readEntry(path, segment, offset);
             invalidByteCount += entryBytes == 0 && segment[offset] != 0 ? 1 : 0;
             offset += Math.max(1, entryBytes);
         }
@@ -117,7 +128,7 @@ final class StoredLogReader {
      * Returns the stored size of the entry at {@code offset}, or 0 if there is no valid one. Ratis stores an entry as
      * its length (varint), the entry and a CRC-32C of both.
      */
-    private int readEntry(byte[] segment, int offset) {
+    private int readEntry(Path path, byte[] segment, int offset) {
         CodedInputStream input = CodedInputStream.newInstance(segment, offset, segment.length - offset);
         int length;
         try {
@@ -135,7 +146,12 @@ final class StoredLogReader {
             return 0;
         }
         try {
-            addEntry(LogEntryProto.parser().parseFrom(segment, start, length));
+            checksum.reset();
+            checksum.update(segment, start, length);
+            addEntry(
+                    LogEntryProto.parser().parseFrom(segment, start, length),
+                    new StoredContent(
+                            new StoredContent.FileRange(path.toString(), start, length), (int) checksum.getValue()));
         } catch (InvalidProtocolBufferException e) {
             return 0;
         }
@@ -143,11 +159,11 @@ final class StoredLogReader {
     }
 
     /** A power loss can restore a segment that a later leader had replaced. */
-    private void addEntry(LogEntryProto entry) {
-        byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    private void addEntry(LogEntryProto entry, StoredContent content) {
+        boolean hasCommand = !entry.getStateMachineLogEntry().getLogData().isEmpty();
         entriesByIndex.merge(
                 entry.getIndex(),
-                new StoredLog.Entry(entry.getTerm(), entry.getIndex(), command),
+                new StoredLog.Entry(entry.getTerm(), entry.getIndex(), hasCommand ? content : null),
                 (first, second) -> first.term() >= second.term() ? first : second);
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.http;
 
+import java.io.InputStream;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.tls.CertificateReader;
 import io.netty.buffer.ByteBufUtil;
@@ -43,17 +44,26 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
             return;
         }
         hasRequest = true;
-        CompletableFuture<FullHttpResponse> response;
+        CompletableFuture<?> response;
         try {
             response = routeRequest(context, request);
         } catch (RuntimeException e) {
             response = CompletableFuture.failedFuture(e);
         }
-        response.exceptionallyAsync(Responses::createErrorResponse, context.executor())
-                .thenAccept(completed -> context.writeAndFlush(completed).addListener(ChannelFutureListener.CLOSE));
+        response.whenCompleteAsync(
+                (result, failure) -> {
+                    if (result instanceof Base64Response streamed) {
+                        streamed.sendResponse();
+                    } else {
+                        context.writeAndFlush(failure == null ? result : Responses.createErrorResponse(failure))
+                                .addListener(ChannelFutureListener.CLOSE);
+                    }
+                },
+                context.executor());
     }
 
-    private CompletableFuture<FullHttpResponse> routeRequest(ChannelHandlerContext context, FullHttpRequest request) {
+    /** The result is a {@link FullHttpResponse} or a {@link Base64Response}. */
+    private CompletableFuture<?> routeRequest(ChannelHandlerContext context, FullHttpRequest request) {
         if (request.decoderResult().isFailure()) {
             throw new HttpException(HttpResponseStatus.BAD_REQUEST, "malformed HTTP request");
         }
@@ -90,10 +100,10 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     /** Encodes on the HTTP thread, because {@code result} may complete on the coordinator's event loop. */
-    private static CompletableFuture<FullHttpResponse> encodeJson(
+    private static CompletableFuture<?> encodeJson(
             ChannelHandlerContext context, CompletableFuture<?> result) {
         return result.thenApplyAsync(
-                value -> Responses.createJsonResponse(HttpResponseStatus.OK, value == null ? Map.of() : value),
+                value -> value instanceof InputStream content ? new Base64Response(context, content) : Responses.createJsonResponse(HttpResponseStatus.OK, value == null ? Map.of() : value),
                 context.executor());
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.http;
 
+import io.netty.handler.codec.http.HttpResponse;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.protocol.admin.AdminError;
@@ -30,15 +31,19 @@ final class Responses {
     static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        setHeaders(response, contentType);
+        response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return response;
+    }
+
+    static void setHeaders(HttpResponse response, String contentType) {
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY)
                 .set(RESOURCE_POLICY_HEADER, "same-origin")
                 .set("x-content-type-options", "nosniff");
-        return response;
     }
 
     static FullHttpResponse createJsonResponse(HttpResponseStatus status, Object value) {

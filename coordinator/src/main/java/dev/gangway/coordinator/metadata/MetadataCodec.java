@@ -1,5 +1,16 @@
 package dev.gangway.coordinator.metadata;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,7 +35,11 @@ final class MetadataCodec {
 
     /** It also writes every {@code getX} and {@code isX} method, so a stored record must have none. */
     private static final ObjectMapper MAPPER =
-            new CBORMapper().enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+            CBORMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
 
     static {
         MAPPER.registerSubtypes(Change.class.getPermittedSubclasses());
@@ -35,9 +50,10 @@ final class MetadataCodec {
     static byte[] encodeValue(Record value) {
         try {
             byte[] body = MAPPER.writeValueAsBytes(value);
+            CRC32C checksum = new CRC32C();
+            checksum.update(body);
             return ByteBuffer.allocate(HEADER_BYTES + body.length)
-                    .put(VERSION)
-                    .putInt(computeChecksum(body, 0))
+                    .put(createHeader(checksum).flip())
                     .put(body)
                     .array();
         } catch (IOException e) {
@@ -45,36 +61,74 @@ final class MetadataCodec {
         }
     }
 
+    /** Writes the bytes of {@link #encodeValue}. It encodes twice, to keep none of them in memory. */
+    static void writeValue(Record value, OutputStream output) throws IOException {
+        CRC32C checksum = new CRC32C();
+        MAPPER.writeValue(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum), value);
+        output.write(createHeader(checksum).array());
+        MAPPER.writeValue(output, value);
+    }
+
+    private static ByteBuffer createHeader(CRC32C checksum) {
+        return ByteBuffer.allocate(HEADER_BYTES).put(VERSION).putInt((int) checksum.getValue());
+    }
+
     static <T extends Record> T decodeValue(byte[] bytes, Class<T> type) {
-        if (bytes.length < HEADER_BYTES) {
-            throw new IllegalStateException("metadata record of " + bytes.length + " bytes has no header");
+        try {
+            return readValue(new ByteArrayInputStream(bytes), type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        byte version = bytes[0];
+    }
+
+    static <T extends Record> T readValue(InputStream input, Class<T> type) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(input.readNBytes(HEADER_BYTES));
+        if (header.limit() < HEADER_BYTES) {
+            throw new IllegalStateException("metadata record of " + header.limit() + " bytes has no header");
+        }
+        byte version = header.get();
         if (version < OLDEST_VERSION || version > VERSION) {
             throw new IllegalStateException("metadata version=" + version + " is not in the supported range from "
                     + OLDEST_VERSION + " to " + VERSION);
         }
-        if (ByteBuffer.wrap(bytes).getInt(1) != computeChecksum(bytes, HEADER_BYTES)) {
-            throw new IllegalStateException("metadata record of " + bytes.length + " bytes has a wrong checksum");
-        }
-        try {
-            if (version < VERSION) {
-                ObjectNode record =
-                        MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, ObjectNode.class);
-                MetadataUpgrade.addMissingFields(record, version, type);
-                return MAPPER.treeToValue(record, type);
-            }
-            return MAPPER.readValue(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES, type);
-        } catch (IOException e) {
+        CheckedInputStream body = new CheckedInputStream(input, new CRC32C());
+        try (JsonParser parser = MAPPER.createParser(body)) {
+            T value = version < VERSION ? readFormerVersion(parser, version, type) : MAPPER.readValue(parser, type);
+            verifyChecksum(body, header);
+            return value;
+        } catch (JacksonException e) {
+            verifyChecksum(body, header);
             // Without the cause, whose long stack trace would push this message out of the reported end of the log.
             throw new IllegalStateException("a metadata " + type.getSimpleName() + " has version=" + version
                     + " but not its fields, so another release wrote it; start that release: " + e.getMessage());
         }
     }
 
-    private static int computeChecksum(byte[] bytes, int offset) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, bytes.length - offset);
-        return (int) checksum.getValue();
+    private static <T> T readFormerVersion(JsonParser parser, int version, Class<T> type) throws IOException {
+        ObjectNode record = MAPPER.createObjectNode();
+        parser.nextToken();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            if (name.equals("consumerGroups")) {
+                // All versions have the same offsets. As a tree, they would take ten times their size.
+                ArrayNode groups = record.putArray(name);
+                while (parser.nextToken() == JsonToken.START_OBJECT) {
+                    groups.addPOJO(MAPPER.readValue(parser, GroupOffsets.class));
+                }
+            } else {
+                record.set(name, MAPPER.readTree(parser));
+            }
+        }
+        MetadataUpgrade.addMissingFields(record, version, type);
+        return MAPPER.treeToValue(record, type);
+    }
+
+    private static void verifyChecksum(CheckedInputStream body, ByteBuffer header) throws IOException {
+        if (body.read() >= 0) {
+            body.transferTo(OutputStream.nullOutputStream());
+        }
+        if ((int) body.getChecksum().getValue() != header.getInt(1)) {
+            throw new IllegalStateException("a metadata record has a wrong checksum");
+        }
     }
 }

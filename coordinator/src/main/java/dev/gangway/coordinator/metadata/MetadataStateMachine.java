@@ -1,5 +1,8 @@
 package dev.gangway.coordinator.metadata;
 
+import java.io.IOException;
+import java.io.InputStream;
+import dev.gangway.coordinator.consensus.StreamedContent;
 import dev.gangway.coordinator.consensus.MetadataLog;
 import java.util.List;
 import java.util.Objects;
@@ -68,13 +71,16 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
     }
 
     @Override
-    public byte[] takeSnapshot() {
-        return MetadataCodec.encodeValue(metadata.toSnapshot());
+    public StreamedContent captureSnapshot() {
+        Snapshot snapshot = metadata.toSnapshot();
+        return output -> MetadataCodec.writeValue(snapshot, output);
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
-        metadata = new Metadata(MetadataCodec.decodeValue(snapshot, Snapshot.class));
+    public void restoreSnapshot(InputStream snapshot) throws IOException {
+        // The heap may not hold both states.
+        metadata = new Metadata();
+        metadata = new Metadata(MetadataCodec.readValue(snapshot, Snapshot.class));
         replaceTerm(active != null);
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,7 +138,9 @@ class DamagedReplicasTest {
         TestReplica leader = cluster.waitForLeader();
         String expectedIdentity = leader.getIdentity();
         Path backupFile = directory.resolve("backup");
-        MetadataBackup.saveBackup(leader.getLog().createBackup().join(), backupFile);
+        try (InputStream backup = leader.getLog().createBackup().join()) {
+            MetadataBackup.saveBackup(backup.readAllBytes(), backupFile);
+        }
         cluster.commitValues(5);
         cluster.stopAll();
         List<Path> dataDirectories =

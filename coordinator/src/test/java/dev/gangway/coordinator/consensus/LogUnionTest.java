@@ -35,10 +35,14 @@ class LogUnionTest {
         LogUnion union = LogUnion.mergeLogs(logs);
 
         assertThat(union.commands().stream()
-                        .map(command -> new String(command, StandardCharsets.UTF_8))
+                        .map(command -> command.range().path())
                         .collect(Collectors.joining()))
                 .isEqualTo(expectedTerms);
         assertThat(union.position().index()).isEqualTo(expectedTerms.length());
+    }
+
+    private static StoredContent createContent(String path) {
+        return new StoredContent(new StoredContent.FileRange(path, 0, 0), 0);
     }
 
     private static StoredLog parseLog(String terms) {
@@ -46,10 +50,10 @@ class LogUnionTest {
         for (int index = 0; index < terms.length(); index++) {
             char term = terms.charAt(index);
             if (term != '.') {
-                entries.add(new StoredLog.Entry(term - '0', index + 1, new byte[] {(byte) term}));
+                entries.add(new StoredLog.Entry(term - '0', index + 1, createContent(String.valueOf(term))));
             }
         }
         return new StoredLog(
-                new UUID(1, 1), null, new StoredLog.Entry(0, 0, new byte[0]), entries, RaftPosition.EMPTY, null);
+                new UUID(1, 1), null, new StoredLog.Entry(0, 0, createContent("snapshot")), entries, RaftPosition.EMPTY, null);
     }
 }

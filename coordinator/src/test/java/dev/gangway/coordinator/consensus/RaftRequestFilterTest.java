@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.runtime.Address;
@@ -191,12 +192,12 @@ class RaftRequestFilterTest {
         public void applyCommand(byte[] command) {}
 
         @Override
-        public byte[] takeSnapshot() {
-            return new byte[0];
+        public StreamedContent captureSnapshot() {
+            return output -> {};
         }
 
         @Override
-        public void restoreSnapshot(byte[] snapshot) {}
+        public void restoreSnapshot(InputStream snapshot) {}
 
         @Override
         public void onLeadershipChange(boolean leading, String leaderId) {}

@@ -97,7 +97,7 @@ final class TestCluster implements AutoCloseable {
                                     requestCount.incrementAndGet();
                                     return status;
                                 },
-                        List.of(), group -> null))
+                        List.of(), group -> null, directory))
                 .build()
                 .start();
         try {

@@ -1,5 +1,6 @@
 package dev.gangway.coordinator.consensus;
 
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -36,17 +37,17 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
     }
 
     @Override
-    public byte[] takeSnapshot() {
+    public StreamedContent captureSnapshot() {
         ByteBuffer snapshot = ByteBuffer.allocate(Long.BYTES * values.size());
         values.forEach(snapshot::putLong);
-        return snapshot.array();
+        return output -> output.write(snapshot.array());
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
+    public void restoreSnapshot(InputStream snapshot) throws IOException {
         assertThat(leading).isFalse();
         values.clear();
-        for (ByteBuffer buffer = ByteBuffer.wrap(snapshot); buffer.hasRemaining(); ) {
+        for (ByteBuffer buffer = ByteBuffer.wrap(snapshot.readAllBytes()); buffer.hasRemaining(); ) {
             values.add(buffer.getLong());
         }
     }

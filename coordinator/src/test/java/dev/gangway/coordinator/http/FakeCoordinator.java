@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.http;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import dev.gangway.coordinator.consensus.Consent;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
@@ -107,8 +109,8 @@ final class FakeCoordinator implements RecoveryControl, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<byte[]> createBackup() {
-        return CompletableFuture.completedFuture(new byte[] {1, 2, 3});
+    public CompletableFuture<InputStream> createBackup() {
+        return CompletableFuture.completedFuture(new ByteArrayInputStream(new byte[] {1, 2, 3}));
     }
 
     /** Sends {@code head} and {@code body} as they are, and returns the whole response. */

@@ -21,6 +21,9 @@ public final class AdminClient {
     /** A request without a response by then is repeated, because the leader may be paused. */
     private static final int ATTEMPT_TIMEOUT_MS = 3000;
 
+    /** The response begins once all metadata has been encoded, and a repeated request would take as long. */
+    private static final int BACKUP_ATTEMPT_TIMEOUT_MS = 60_000;
+
     private static final int RETRY_DELAY_MS = 50;
 
     /** Covers a resume, which waits for the job's state to be restored. */
@@ -214,10 +217,11 @@ public final class AdminClient {
 
     private <T> T repeatRequest(Address firstLeader, AdminEndpoint endpoint, Object argument, Class<T> responseType) {
         long startNs = System.nanoTime();
+        int timeoutMs = endpoint == AdminEndpoint.CREATE_BACKUP ? BACKUP_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
         try {
             for (Address leader = firstLeader; ; leader = findLeader()) {
                 try {
-                    return transport.sendRequest(leader, endpoint, argument, responseType, ATTEMPT_TIMEOUT_MS);
+                    return transport.sendRequest(leader, endpoint, argument, responseType, timeoutMs);
                 } catch (AdminException e) {
                     AdminError.Kind kind = e.getError().kind();
                     Duration timeout = kind == AdminError.Kind.NOT_LEADER ? COMMAND_TIMEOUT : leaderTimeout;
