@@ -1,22 +1,21 @@
 package dev.gangway.coordinator.consensus;
 
+import dev.gangway.runtime.file.FileSync;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.CheckedOutputStream;
-import dev.gangway.runtime.file.FileSync;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * A file that is replaced atomically. Layout: CRC32C of the rest (4 bytes), format version (4 bytes), payload.
@@ -107,9 +106,8 @@ final class ChecksummedFile {
                 throw new IllegalStateException(file + " has format version=" + version
                         + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
             }
-            return new StoredContent(
-                    new StoredContent.FileRange(file.toString(), HEADER_BYTES, length),
-                    (int) payloadChecksum.getValue());
+            return new StoredContent(new StoredContent.FileRange(file.toString(), HEADER_BYTES, length), (int)
+                    payloadChecksum.getValue());
         }
     }
 

@@ -1,9 +1,7 @@
 package dev.gangway.coordinator.consensus;
 
-import java.nio.file.Files;
-import java.util.function.Function;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -11,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -23,6 +22,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -296,7 +296,8 @@ final class Incarnation implements AutoCloseable {
     void requestSnapshotIfDue() throws IOException {
         if (division != null
                 && pendingSnapshot.isDone()
-                && Objects.requireNonNull(stateMachine).getBytesSinceSnapshot() >= config.countSnapshotIntervalBytes()) {
+                && Objects.requireNonNull(stateMachine).getBytesSinceSnapshot()
+                        >= config.countSnapshotIntervalBytes()) {
             pendingSnapshot = server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
                     clientId, server.getId(), getGroupId(), nextCallId++, SNAPSHOT_TIMEOUT_MS, 1));
         }

@@ -1,15 +1,15 @@
 package dev.gangway.coordinator.consensus;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.FileInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import com.fasterxml.jackson.core.JsonGenerator;
-import org.apache.ratis.util.FileUtils;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.ratis.util.FileUtils;
 
 /** The committed metadata in one file, from which coordinators that have lost every disk can start again. */
 public final class MetadataBackup {
@@ -52,7 +52,8 @@ public final class MetadataBackup {
     /** Replaces {@code backupFile} atomically and durably. Only its owner may read it. */
     public static void saveBackup(byte[] backup, Path backupFile) throws IOException {
         Path file = backupFile.toAbsolutePath();
-        ChecksummedFile.publishFile(Files.write(Files.createTempFile(file.getParent(), "backup", ".tmp"), backup), file);
+        ChecksummedFile.publishFile(
+                Files.write(Files.createTempFile(file.getParent(), "backup", ".tmp"), backup), file);
     }
 
     /**

@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.consensus;
 
-import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.runtime.EventLoop;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;

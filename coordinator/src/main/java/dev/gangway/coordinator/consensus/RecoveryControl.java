@@ -1,7 +1,7 @@
 package dev.gangway.coordinator.consensus;
 
-import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminException;
+import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

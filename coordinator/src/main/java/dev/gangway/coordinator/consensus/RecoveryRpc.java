@@ -1,18 +1,18 @@
 package dev.gangway.coordinator.consensus;
 
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.HashSet;
-import dev.gangway.coordinator.consensus.StoredContent.FileRange;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.gangway.coordinator.consensus.StoredContent.FileRange;
 import dev.gangway.runtime.Address;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;

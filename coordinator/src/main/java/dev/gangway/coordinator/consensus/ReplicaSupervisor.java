@@ -1,9 +1,9 @@
 package dev.gangway.coordinator.consensus;
 
-import java.io.InputStream;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

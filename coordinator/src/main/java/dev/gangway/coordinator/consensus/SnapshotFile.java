@@ -1,9 +1,8 @@
 package dev.gangway.coordinator.consensus;
 
-import java.util.concurrent.CompletableFuture;
 import java.io.File;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package dev.gangway.coordinator.consensus;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

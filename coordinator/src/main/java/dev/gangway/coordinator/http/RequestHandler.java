@@ -1,6 +1,5 @@
 package dev.gangway.coordinator.http;
 
-import java.io.InputStream;
 import dev.gangway.runtime.Role;
 import dev.gangway.runtime.tls.CertificateReader;
 import io.netty.buffer.ByteBufUtil;
@@ -13,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,10 +100,11 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     /** Encodes on the HTTP thread, because {@code result} may complete on the coordinator's event loop. */
-    private static CompletableFuture<?> encodeJson(
-            ChannelHandlerContext context, CompletableFuture<?> result) {
+    private static CompletableFuture<?> encodeJson(ChannelHandlerContext context, CompletableFuture<?> result) {
         return result.thenApplyAsync(
-                value -> value instanceof InputStream content ? new Base64Response(context, content) : Responses.createJsonResponse(HttpResponseStatus.OK, value == null ? Map.of() : value),
+                value -> value instanceof InputStream content
+                        ? new Base64Response(context, content)
+                        : Responses.createJsonResponse(HttpResponseStatus.OK, value == null ? Map.of() : value),
                 context.executor());
     }
 

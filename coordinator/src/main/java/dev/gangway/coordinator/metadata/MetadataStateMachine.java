@@ -1,9 +1,9 @@
 package dev.gangway.coordinator.metadata;
 
+import dev.gangway.coordinator.consensus.MetadataLog;
+import dev.gangway.coordinator.consensus.StreamedContent;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.gangway.coordinator.consensus.StreamedContent;
-import dev.gangway.coordinator.consensus.MetadataLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;

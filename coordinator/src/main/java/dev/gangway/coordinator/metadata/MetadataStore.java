@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataStore {
     private static final int MAX_PENDING_COMMANDS = 4096;
+    private static final long MAX_PENDING_BYTES = 16 << 20;
 
     private final MetadataLog log;
     private final RandomGenerator random;
     private final Metadata committed;
     private final Metadata proposed;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
+    private long pendingBytes;
 
-    private record PendingCommand(long id, Runnable onCommit) {}
+    private record PendingCommand(long id, int byteCount, Runnable onCommit) {}
 
     MetadataStore(MetadataLog log, RandomGenerator random, Metadata committed) {
         this.log = log;
@@ -44,7 +46,7 @@ public final class MetadataStore {
 
     /** Whether requests of clients must be refused until the log has caught up. */
     public boolean isBacklogged() {
-        return pendingCommands.size() >= MAX_PENDING_COMMANDS;
+        return pendingCommands.size() >= MAX_PENDING_COMMANDS || pendingBytes >= MAX_PENDING_BYTES;
     }
 
     /** The caller proposes the transaction's changes, or drops them, before any other proposal. */
@@ -67,8 +69,9 @@ public final class MetadataStore {
         Command command = new Command(random.nextLong(), proposed.getLastCommandId(), changes);
         byte[] bytes = encodeCheckedCommand(command);
         proposed.applyCommand(command);
-        pendingCommands.add(new PendingCommand(command.id(), onCommit));
-        log.appendCommand(bytes);
+        pendingCommands.add(new PendingCommand(command.id(), bytes.length, onCommit));
+        pendingBytes += bytes.length;
+        CommandFragments.splitCommand(bytes, log.getMaxEntryBytes()).forEach(log::appendCommand);
     }
 
     /** Throws {@code INVALID} if {@code changes} cannot be stored or replayed, or add a violation of the invariants. */
@@ -115,6 +118,7 @@ public final class MetadataStore {
     @Nullable
     Runnable acknowledgeCommand(long commandId) {
         PendingCommand oldest = pendingCommands.poll();
+        pendingBytes -= oldest == null ? 0 : oldest.byteCount();
         return oldest != null && oldest.id() == commandId ? oldest.onCommit() : null;
     }
 }

@@ -2,7 +2,6 @@ package dev.gangway.coordinator.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,6 +53,11 @@ class LogUnionTest {
             }
         }
         return new StoredLog(
-                new UUID(1, 1), null, new StoredLog.Entry(0, 0, createContent("snapshot")), entries, RaftPosition.EMPTY, null);
+                new UUID(1, 1),
+                null,
+                new StoredLog.Entry(0, 0, createContent("snapshot")),
+                entries,
+                RaftPosition.EMPTY,
+                null);
     }
 }

@@ -1,10 +1,10 @@
 package dev.gangway.coordinator.consensus;
 
-import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.runtime.Address;
 import dev.gangway.testsupport.TestPorts;
+import java.io.InputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -73,7 +73,8 @@ class RaftRequestFilterTest {
         List<String> founders = List.of(follower.getStatus().peerId(), OLD_LEADER, NEW_LEADER);
         follower.foundGroup(
                 new GroupIdentity(1, 1, founders, new ClusterIdentity("cluster", addresses)),
-                LogUnion.mergeLogs(List.of()));
+                LogUnion.mergeLogs(List.of()),
+                content -> StoredContent.ChunkReader.LOCAL);
         injectPauseBeforeFirstAppend();
         oldReply = appendFirstEntry(OLD_LEADER, 1);
         pauseStart.get(TIMEOUT_S, TimeUnit.SECONDS);

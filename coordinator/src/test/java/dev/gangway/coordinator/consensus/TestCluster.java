@@ -93,11 +93,13 @@ final class TestCluster implements AutoCloseable {
         Server server = NettyServerBuilder.forAddress(new InetSocketAddress(address.host(), address.port()))
                 .addService(RecoveryRpc.createService(
                         createConfig(nodeId),
-                                () -> {
-                                    requestCount.incrementAndGet();
-                                    return status;
-                                },
-                        List.of(), group -> null, directory))
+                        () -> {
+                            requestCount.incrementAndGet();
+                            return status;
+                        },
+                        List.of(),
+                        group -> null,
+                        directory))
                 .build()
                 .start();
         try {

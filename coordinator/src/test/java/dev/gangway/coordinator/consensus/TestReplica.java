@@ -1,9 +1,9 @@
 package dev.gangway.coordinator.consensus;
 
-import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +18,7 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
     private final String nodeId;
     private final RatisMetadataLog log;
     private volatile boolean leading;
+    private volatile int commandBytes = 200;
 
     TestReplica(ConsensusConfig config) {
         nodeId = config.nodeId();
@@ -67,9 +68,13 @@ final class TestReplica implements MetadataLog.StateMachine, AutoCloseable {
         });
     }
 
+    void setCommandBytes(int newCommandBytes) {
+        commandBytes = newCommandBytes;
+    }
+
     /** The padding is not zero, so that every zeroed block damages a command. */
-    private static byte[] encodeCommand(long value) {
-        byte[] command = new byte[200];
+    private byte[] encodeCommand(long value) {
+        byte[] command = new byte[commandBytes];
         Arrays.fill(command, (byte) 'x');
         return ByteBuffer.wrap(command).putLong(value).array();
     }

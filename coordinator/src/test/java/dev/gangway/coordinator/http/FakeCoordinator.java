@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.http;
 
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
 import dev.gangway.coordinator.consensus.Consent;
 import dev.gangway.coordinator.consensus.RecoveryControl;
 import dev.gangway.protocol.admin.AdminError;
@@ -16,7 +14,9 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.tls.TlsCredentials;
 import dev.gangway.testsupport.TestPorts;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;

@@ -179,6 +179,41 @@ class MetadataStateMachineTest {
                 .returns(6L, job -> job.committed().epoch());
     }
 
+    /** Returns the entries of a commit of {@code epoch} whose checkpoint has 5 MiB. */
+    private List<byte[]> proposeLargeCommit(long epoch) {
+        appended.clear();
+        List<SourceCheckpoint> checkpoints = List.of(new SourceCheckpoint(0, epoch, new byte[5 << 20]));
+        proposeChanges(new Change.CommitEpoch(
+                1, 1, epoch, epoch, checkpoints, List.of(), RecordCounts.ZERO, Watermarks.MIN, 0));
+        assertThat(appended).allMatch(entry -> entry.length <= MetadataLog.MAX_ENTRY_BYTES);
+        return List.copyOf(appended);
+    }
+
+    @Test
+    void largeCommandAppliesAtItsLastEntryWithSnapshotsBetweenItsEntries() {
+        for (byte[] entry : proposeLargeCommit(6)) {
+            assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(5);
+            stateMachine.restoreSnapshot(stateMachine.takeSnapshot());
+            stateMachine.applyCommand(entry);
+        }
+        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(6);
+    }
+
+    @Test
+    void incompleteCommandOfAFormerLeaderIsDiscarded() {
+        proposeLargeCommit(6).subList(0, 3).forEach(stateMachine::applyCommand);
+        stateMachine.onLeadershipChange(true, "coordinator");
+        proposeLargeCommit(7).forEach(stateMachine::applyCommand);
+        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(7);
+
+        int snapshotBytes = stateMachine.takeSnapshot().length;
+        proposeLargeCommit(8).subList(0, 3).forEach(stateMachine::applyCommand);
+        stateMachine.onLeadershipChange(true, "coordinator");
+        stateMachine.applyCommand(proposeChanges(new Change.PublishWatermark(1, 7)));
+        assertThat(getCommitted().getJob(1).committed().epoch()).isEqualTo(7);
+        assertThat(stateMachine.takeSnapshot().length).isLessThan(snapshotBytes + 100);
+    }
+
     @Test
     void snapshotRestoresTheSameStateAndRefusesDamage() {
         byte[] snapshot = stateMachine.takeSnapshot();
