@@ -19,7 +19,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  */
 class LargeMetadataTest {
     private static final int PARTITION_COUNT = 200;
-    private static final String METADATA = "m".repeat(4090);
+    /** The client that wrote the fixtures appends the terminator. */
+    private static final String METADATA = "m".repeat(4090) + "\0";
 
     @Nested
     class LongLog {
