@@ -6,7 +6,10 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.runtime.Address;
 import dev.gangway.runtime.tls.TlsCredentials;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,6 +23,8 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +41,9 @@ public final class AdminHttpServer implements AutoCloseable {
     private final EventLoopGroup thread =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin-http"), NioIoHandler.newFactory());
     private int connectionCount;
+
+    /** The connections that have sent no complete request, oldest first. At the limit they give way to new ones. */
+    private final Set<Channel> silentChannels = new LinkedHashSet<>();
 
     /** {@code recovery} is the coordinator's {@link RatisMetadataLog}. */
     public AdminHttpServer(AdminHttpConfig config, AdminService service, RecoveryControl recovery) {
@@ -78,9 +86,15 @@ public final class AdminHttpServer implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext) {
-        channel.closeFuture().addListener(closed -> connectionCount--);
+        channel.closeFuture().addListener(closed -> {
+            connectionCount--;
+            silentChannels.remove(channel);
+        });
+        silentChannels.add(channel);
         if (++connectionCount > MAX_CONNECTIONS) {
-            channel.close();
+            silentChannels.iterator().next().close();
+        }
+        if (!channel.isOpen()) {
             return;
         }
         if (sslContext != null) {
@@ -90,6 +104,13 @@ public final class AdminHttpServer implements AutoCloseable {
                 .addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_S))
                 .addLast(new HttpServerCodec())
                 .addLast(new HttpObjectAggregator(MAX_REQUEST_BYTES, true))
+                .addLast(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object request) {
+                        silentChannels.remove(channel);
+                        context.fireChannelRead(request);
+                    }
+                })
                 .addLast(new RequestHandler(new RequestGuard(config), api, dashboard, metricsPage));
     }
 

@@ -3,8 +3,10 @@ package dev.gangway.coordinator.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -149,6 +151,21 @@ class AdminHttpServerTest {
                 .containsExactly(
                         "gangway_coordinator_leader{node=\"coordinator-0\"} 0.0",
                         "gangway_coordinator_recovering{node=\"coordinator-0\"} 1.0");
+    }
+
+    @Test
+    void idleConnectionsGiveWayToARequest() throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 300; index++) {
+                sockets.add(new Socket(coordinator.address.host(), coordinator.address.port()));
+            }
+            assertThat(getPage("/metrics")).contains("gangway_coordinator_leader");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     private String getPage(String path) throws IOException {
