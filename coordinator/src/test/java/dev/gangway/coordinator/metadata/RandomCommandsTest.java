@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomCommandsTest {
     private static final int COMMAND_COUNT = 120;
+    private static final int MAX_ENTRY_BYTES = 1_024;
     private static final List<String> JOB_NAMES = List.of("first", "second", "third");
     private static final String[] UNEXPECTED_MESSAGES = {
         "the command is refused", "cannot be stored", "cannot process the command", "internal error"
@@ -49,6 +50,7 @@ class RandomCommandsTest {
     void metadataKeepsItsInvariantsAndReplays(long seed) {
         maxTopicCount = 7 + (int) (seed % 8);
         cluster = new SimulatedCluster(seed, 3, 3, 3, new TopicLimit(maxTopicCount));
+        cluster.consensus.setMaxEntryBytes(MAX_ENTRY_BYTES);
         random = new Random(seed);
         for (int index = 0; index < COMMAND_COUNT; index++) {
             cluster.behavior.prepareDelayMs = chooseElement(List.of(0, 0, 1_000));
