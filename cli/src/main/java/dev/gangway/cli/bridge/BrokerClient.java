@@ -30,9 +30,10 @@ final class BrokerClient implements AutoCloseable {
     private final NetworkClient client;
     private final int timeoutMs;
 
-    BrokerClient(Endpoint endpoint) {
+    /** A request fails after the endpoint's {@code request.timeout.ms}, or after {@code maxTimeoutMs} if that is less. */
+    BrokerClient(Endpoint endpoint, int maxTimeoutMs) {
         AdminClientConfig config = new AdminClientConfig(endpoint.copyConfig());
-        timeoutMs = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+        timeoutMs = Math.min(maxTimeoutMs, config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG));
         client = ClientUtils.createNetworkClient(
                 config,
                 "gangway-import",

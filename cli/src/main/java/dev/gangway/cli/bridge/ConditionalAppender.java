@@ -35,7 +35,7 @@ final class ConditionalAppender implements AutoCloseable {
     ConditionalAppender(Endpoint target, TopicDescription topic, Map<TopicPartition, Long> endOffsets) {
         this.topic = topic;
         this.endOffsets = new HashMap<>(endOffsets);
-        client = new BrokerClient(target);
+        client = new BrokerClient(target, Integer.MAX_VALUE);
     }
 
     /** Returns once all batches are committed. After an exception, any of them may be. */

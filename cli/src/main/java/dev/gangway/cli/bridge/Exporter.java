@@ -5,37 +5,49 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.gangway.cli.command.CommandException;
 import dev.gangway.protocol.log.ProgressHeader;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session of {@code bridge export}.
  *
  * <ol>
  *   <li>It fences every earlier session, and so aborts that one's open transaction.
- *   <li>It reads the committed position from a compacted topic. A consumer group's offsets would expire.
+ *   <li>It commits a marker to a compacted topic, and reads the last position before it. A consumer group's offsets would
+ *       expire.
  *   <li>Each transaction writes some records and the position after them.
  * </ol>
  */
 final class Exporter {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
     private static final byte[] POSITION_KEY = "position".getBytes(US_ASCII);
+    private static final byte[] MARKER_KEY = "session".getBytes(US_ASCII);
+    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MARKER_POLL_INTERVAL_MS = 10;
     private static final String MAX_AHEAD_CONFIG = TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG;
     private static final String MAX_BEHIND_CONFIG = TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG;
     private static final Map<String, String> POSITION_TOPIC_CONFIG = Map.of(
@@ -63,9 +75,7 @@ final class Exporter {
         try (SourceReader reader = new SourceReader(source, sourceTopic, options)) {
             try (KafkaConsumer<byte[], byte[]> consumer = target.createConsumer()) {
                 Sessions.waitUntilQuiet(consumer, positionPartitions);
-                producer.initTransactions();
-                SourcePosition stored = StoredPositions.readPositions(consumer, positionPartitions, options)
-                        .findPosition(0);
+                SourcePosition stored = takeOverPosition(producer, consumer, exportId, MARKER_TIMEOUT, options);
                 reader.seekPositions(partition -> stored);
             }
             commitRecords(producer, batchBytes, ConsumerRecords.empty(), targetTopic, exportId, reader.getPosition());
@@ -86,6 +96,41 @@ final class Exporter {
         } finally {
             producer.close(Duration.ZERO);
         }
+    }
+
+    /**
+     * Fences every earlier session, and returns its last position. A deposed Kafka leader still answers consumers, from a
+     * prefix of the log, so the consumer's broker must first have a marker that was committed after that position.
+     */
+    static @Nullable SourcePosition takeOverPosition(
+            Producer<byte[], byte[]> producer,
+            Consumer<byte[], byte[]> consumer,
+            String exportId,
+            Duration markerTimeout,
+            BridgeOptions options)
+            throws InterruptedException {
+        producer.initTransactions();
+        producer.beginTransaction();
+        Future<RecordMetadata> marker = producer.send(new ProducerRecord<>(exportId, 0, MARKER_KEY, new byte[0]));
+        producer.commitTransaction();
+        long markerOffset;
+        try {
+            markerOffset = marker.get().offset();
+        } catch (ExecutionException error) {
+            throw new KafkaException(error.getCause());
+        }
+        List<TopicPartition> partitions = List.of(new TopicPartition(exportId, 0));
+        long deadlineMs = SourceMonitor.getMonotonicTimeMs() + markerTimeout.toMillis();
+        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
+        while (Collections.min(endOffsets.values()) <= markerOffset) {
+            if (SourceMonitor.getMonotonicTimeMs() >= deadlineMs) {
+                throw new TimeoutException("the broker that answers for topic=" + exportId
+                        + " lacks the committed offset=" + markerOffset + ", and may be a deposed leader");
+            }
+            Thread.sleep(MARKER_POLL_INTERVAL_MS);
+            endOffsets = consumer.endOffsets(partitions);
+        }
+        return StoredPositions.readPositions(consumer, endOffsets, options).findPosition(0);
     }
 
     /** The timestamp of a row is its event time or its window's end, which may be any distance from Kafka's clock. */

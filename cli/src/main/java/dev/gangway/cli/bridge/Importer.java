@@ -78,7 +78,8 @@ final class Importer {
             Sessions.waitUntilQuiet(consumer, partitions);
             // Appends name this topic id, so they fail if the topic is created again after this line.
             targetTopic = target.describeTopic();
-            stored = StoredPositions.readPositions(consumer, Endpoint.listPartitions(targetTopic), options);
+            stored = StoredPositions.readPositions(
+                    consumer, consumer.endOffsets(Endpoint.listPartitions(targetTopic)), options);
         }
         try (SourceReader reader = new SourceReader(source, sourceTopic, options);
                 ConditionalAppender appender = new ConditionalAppender(target, targetTopic, stored.endOffsets())) {

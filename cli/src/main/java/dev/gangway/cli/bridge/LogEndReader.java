@@ -1,12 +1,18 @@
 package dev.gangway.cli.bridge;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -22,10 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets after every record that has reached the leaders of a Kafka topic. {@code ListOffsets} gives only the
- * high watermark, which stands still while a follower of the ISR is down.
+ * high watermark, which stands still while a follower of the ISR is down. A deposed leader still answers
+ * with the end of its own log, so the ISR, from which Kafka elects its successor, must confirm its epoch.
  */
 final class LogEndReader implements AutoCloseable {
     private static final long REPLICATION_TIMEOUT_MS = 1_000;
+
+    /** Below Kafka's default session timeout of 9 s, after which a silent follower leaves the ISR. */
+    private static final int MAX_REQUEST_TIMEOUT_MS = 5_000;
+
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final Endpoint source;
@@ -62,34 +73,69 @@ final class LogEndReader implements AutoCloseable {
     private Map<Integer, Long> fetchLeaderEnds(
             TopicDescription topic, Map<TopicPartition, ListOffsetsResultInfo> highWatermarks) {
         Map<Integer, Long> offsets = new HashMap<>();
-        Map<Node, OffsetForLeaderTopic> topicsByLeader = new HashMap<>();
+        List<OffsetForLeaderPartition> queries = new ArrayList<>();
         highWatermarks.forEach((partition, end) -> {
             offsets.put(partition.partition(), end.offset());
-            end.leaderEpoch()
-                    .ifPresent(epoch -> topicsByLeader
-                            .computeIfAbsent(
-                                    BrokerClient.findLeader(topic, partition.partition()),
-                                    leader -> new OffsetForLeaderTopic().setTopic(topic.name()))
-                            .partitions()
-                            .add(new OffsetForLeaderPartition()
-                                    .setPartition(partition.partition())
-                                    .setCurrentLeaderEpoch(epoch)
-                                    .setLeaderEpoch(epoch)));
+            end.leaderEpoch().ifPresent(epoch -> queries.add(createQuery(partition.partition(), epoch, epoch)));
         });
+        fetchEpochEnds(topic, queries).forEach((partition, end) -> offsets.merge(partition, end, Math::max));
+        return offsets;
+    }
+
+    /**
+     * Returns the offset after the records of {@code epoch}, or -1 if the leader knows no such epoch.
+     *
+     * @throws KafkaException unless {@code leaderEpoch} is the partition's current one
+     */
+    long fetchEpochEnd(TopicDescription topic, int partition, int leaderEpoch, int epoch) {
+        return Collections.min(fetchEpochEnds(topic, List.of(createQuery(partition, leaderEpoch, epoch)))
+                .values());
+    }
+
+    private static OffsetForLeaderPartition createQuery(int partition, int leaderEpoch, int epoch) {
+        return new OffsetForLeaderPartition()
+                .setPartition(partition)
+                .setCurrentLeaderEpoch(leaderEpoch)
+                .setLeaderEpoch(epoch);
+    }
+
+    /** Returns the leaders' answers by partition. A follower that knows a later leader epoch fails the call. */
+    private Map<Integer, Long> fetchEpochEnds(TopicDescription topic, List<OffsetForLeaderPartition> queries) {
+        Map<Node, OffsetForLeaderTopic> topicsByNode = new HashMap<>();
+        for (OffsetForLeaderPartition query : queries) {
+            Set<Node> nodes =
+                    new HashSet<>(topic.partitions().get(query.partition()).isr());
+            nodes.add(BrokerClient.findLeader(topic, query.partition()));
+            nodes.forEach(node -> topicsByNode
+                    .computeIfAbsent(node, key -> new OffsetForLeaderTopic().setTopic(topic.name()))
+                    .partitions()
+                    .add(query));
+        }
         Map<Node, AbstractRequest.Builder<?>> requests = new HashMap<>();
-        topicsByLeader.forEach((leader, leaderTopic) -> {
+        topicsByNode.forEach((node, nodeTopic) -> {
             OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-            topics.add(leaderTopic);
-            requests.put(leader, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
+            topics.add(nodeTopic);
+            requests.put(node, OffsetsForLeaderEpochRequest.Builder.forConsumer(topics));
         });
         if (client == null) {
-            client = new BrokerClient(source);
+            client = new BrokerClient(source, MAX_REQUEST_TIMEOUT_MS);
         }
+        Map<Integer, Long> offsets = new HashMap<>();
         for (var response : client.sendRequests(requests, OffsetsForLeaderEpochResponse.class)) {
             for (EpochEndOffset end : response.data().topics().iterator().next().partitions()) {
-                Errors.forCode(end.errorCode()).maybeThrow();
-                offsets.merge(end.partition(), end.endOffset(), Math::max);
+                Errors error = Errors.forCode(end.errorCode());
+                switch (error) {
+                    case NONE -> offsets.put(end.partition(), end.endOffset());
+                    case FENCED_LEADER_EPOCH ->
+                        throw error.exception("a deposed leader has answered for partition=" + end.partition());
+                    // A follower at the same or an earlier epoch.
+                    case NOT_LEADER_OR_FOLLOWER, UNKNOWN_LEADER_EPOCH -> {}
+                    default -> throw error.exception();
+                }
             }
+        }
+        if (offsets.size() < queries.size()) {
+            throw Errors.NOT_LEADER_OR_FOLLOWER.exception("a leader of topic=" + topic.name() + " has changed");
         }
         return offsets;
     }

@@ -2,19 +2,18 @@ package dev.gangway.cli.bridge;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -72,11 +71,7 @@ final class SourceReader implements AutoCloseable {
     /** Ends the session if the topic has gained partitions or was created again. */
     ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {
         if (System.nanoTime() - lastCheckNs > TOPIC_CHECK_INTERVAL_NS) {
-            TopicDescription current = source.describeTopic();
-            if (!current.topicId().equals(topic.topicId())
-                    || current.partitions().size() != nextOffsets.size()) {
-                throw new KafkaException("the id or the partition count of " + source + " has changed");
-            }
+            describeUnchangedTopic();
             lastCheckNs = System.nanoTime();
         }
         try {
@@ -84,22 +79,47 @@ final class SourceReader implements AutoCloseable {
             records.nextOffsets().forEach((partition, next) -> nextOffsets.put(partition.partition(), next));
             return records;
         } catch (OffsetOutOfRangeException error) {
-            Map<TopicPartition, Long> offsets = new HashMap<>(error.offsetOutOfRangePartitions());
-            if (error instanceof LogTruncationException truncation) {
-                // After an unclean leader election, other records have the offsets from there on.
-                truncation
-                        .divergentOffsets()
-                        .forEach((partition, divergent) -> offsets.put(partition, divergent.offset()));
-            }
-            offsets.forEach(this::skipLostRecords);
+            error.partitions().forEach(this::skipLostRecords);
             return ConsumerRecords.empty();
         }
     }
 
-    private void skipLostRecords(TopicPartition partition, long offset) {
-        long startOffset =
-                Collections.min(consumer.beginningOffsets(List.of(partition)).values());
-        long endOffset = Collections.min(consumer.endOffsets(List.of(partition)).values());
+    private TopicDescription describeUnchangedTopic() {
+        TopicDescription current = source.describeTopic();
+        if (!current.topicId().equals(topic.topicId()) || current.partitions().size() != nextOffsets.size()) {
+            throw new KafkaException("the id or the partition count of " + source + " has changed");
+        }
+        return current;
+    }
+
+    /** The consumer's broker may be a deposed leader, so only the confirmed leader decides what is lost. */
+    private void skipLostRecords(TopicPartition partition) {
+        TopicDescription current = describeUnchangedTopic();
+        OffsetAndMetadata position = Objects.requireNonNull(nextOffsets.get(partition.partition()));
+        long offset = position.offset();
+        long startOffset = Objects.requireNonNull(
+                        source.fetchPositions(current, OffsetSpec.earliest()).get(partition))
+                .offset();
+        ListOffsetsResultInfo end =
+                Objects.requireNonNull(source.fetchEndOffsets(current).get(partition));
+        long endOffset = end.offset();
+        // Gangway's log reports no epochs here, and confirms its leadership itself.
+        if (end.leaderEpoch().isPresent()) {
+            int leaderEpoch = end.leaderEpoch().get();
+            try (LogEndReader logEnds = new LogEndReader(source)) {
+                long epochEnd = logEnds.fetchEpochEnd(
+                        current,
+                        partition.partition(),
+                        leaderEpoch,
+                        position.leaderEpoch().orElse(leaderEpoch));
+                if (startOffset <= offset && offset <= epochEnd) {
+                    throw new KafkaException(
+                            "a deposed leader has answered for partition=" + partition.partition() + " of " + source);
+                }
+                // After an unclean leader election, other records have the offsets from the epoch's end on.
+                offset = epochEnd < 0 ? offset : Math.min(offset, epochEnd);
+            }
+        }
         Sessions.reportLoss(
                 options,
                 source + " has lost records at offset=" + offset + " of partition=" + partition.partition()

@@ -2,11 +2,10 @@ package dev.gangway.cli.bridge;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +22,9 @@ record StoredPositions(Map<TopicPartition, Long> endOffsets, Map<Integer, Consum
 
     /** Searches backwards in growing steps, since aborted transactions and other writers may follow the position. */
     static StoredPositions readPositions(
-            KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions, BridgeOptions options) {
-        StoredPositions positions = new StoredPositions(consumer.endOffsets(partitions), new HashMap<>());
-        Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
+            Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> endOffsets, BridgeOptions options) {
+        StoredPositions positions = new StoredPositions(endOffsets, new HashMap<>());
+        Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(endOffsets.keySet());
         Map<TopicPartition, Long> unsearchedEnds = new HashMap<>(positions.endOffsets);
         for (long stepCount = 1; !unsearchedEnds.isEmpty(); stepCount *= 4) {
             Map<TopicPartition, Long> stepEnds = new HashMap<>(unsearchedEnds);
@@ -52,7 +51,7 @@ record StoredPositions(Map<TopicPartition, Long> endOffsets, Map<Integer, Consum
     }
 
     /** Reads each partition up to its offset in {@code stepEnds}. */
-    private void searchUntil(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> stepEnds) {
+    private void searchUntil(Consumer<byte[], byte[]> consumer, Map<TopicPartition, Long> stepEnds) {
         long lastRecordNs = System.nanoTime();
         while (stepEnds.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
             if (System.nanoTime() - lastRecordNs > READ_TIMEOUT_NS) {

@@ -174,7 +174,11 @@ public final class TopicCommand {
     void consumeRecords(@Mixin TopicTarget topic, @Mixin TopicConsumer consumer, @Mixin SchemaOptions schema)
             throws IOException {
         AdminClient client = topic.cluster.createClient();
-        String name = client.describeTopic(topic.name).name();
-        consumer.printRecords(topic.cluster.createKafkaConfig(client), name, schema.createCodec(client, name));
+        TopicStatus status = client.describeTopic(topic.name);
+        consumer.printRecords(
+                topic.cluster.createKafkaConfig(client),
+                status.name(),
+                status.partitionCount(),
+                schema.createCodec(client, status.name()));
     }
 }

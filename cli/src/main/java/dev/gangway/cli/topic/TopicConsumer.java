@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -55,7 +56,7 @@ final class TopicConsumer {
     private long undecodableCount;
 
     /** An undecodable record is reported on stderr, and makes the command fail after the others are printed. */
-    void printRecords(Map<String, Object> clientConfig, String topic, ValueCodec codec) {
+    void printRecords(Map<String, Object> clientConfig, String topic, int partitionCount, ValueCodec codec) {
         if (maxRecordCount < 1) {
             throw CommandException.createUsageError("--max-records=" + maxRecordCount + " must be positive");
         }
@@ -64,8 +65,9 @@ final class TopicConsumer {
                 ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, startPosition == StartPosition.LATEST ? "latest" : "earliest");
         try (KafkaConsumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
-                    .map(partition -> new TopicPartition(topic, partition.partition()))
+            // A log node with an outdated topology would list no partitions, which would look like an empty topic.
+            List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                    .mapToObj(partition -> new TopicPartition(topic, partition))
                     .toList();
             consumer.assign(partitions);
             Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);

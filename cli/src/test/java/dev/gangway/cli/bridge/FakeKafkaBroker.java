@@ -1,0 +1,205 @@
+package dev.gangway.cli.bridge;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.MemoryRecords;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
+
+/** A broker on the loopback interface with its own view of the only partition of {@link #TOPIC}. Every fetch is out of range. */
+public final class FakeKafkaBroker implements AutoCloseable {
+    static final String TOPIC = "source";
+    static final Uuid TOPIC_ID = new Uuid(1, 1);
+    private static final List<ApiKeys> APIS = List.of(
+            ApiKeys.API_VERSIONS,
+            ApiKeys.DESCRIBE_CLUSTER,
+            ApiKeys.METADATA,
+            ApiKeys.LIST_OFFSETS,
+            ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+            ApiKeys.FETCH);
+
+    /** The first broker of {@code isr} is the leader. {@code epochEnds} has the end offset of each leader epoch so far. */
+    private record View(List<FakeKafkaBroker> isr, List<Long> epochEnds) {
+        int getLeaderEpoch() {
+            return epochEnds.size() - 1;
+        }
+    }
+
+    private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final int id = server.getLocalPort();
+    private final String host = server.getInetAddress().getHostAddress();
+    private volatile View view = new View(List.of(this), List.of(0L));
+
+    public FakeKafkaBroker() throws IOException {
+        var unused = executor.submit(this::acceptConnections);
+    }
+
+    public String getAddress() {
+        return host + ":" + id;
+    }
+
+    void setView(List<FakeKafkaBroker> isr, Long... epochEnds) {
+        view = new View(isr, List.of(epochEnds));
+    }
+
+    private Void acceptConnections() throws IOException {
+        while (true) {
+            Socket socket = server.accept();
+            sockets.add(socket);
+            var unused = executor.submit(() -> serveRequests(socket));
+        }
+    }
+
+    private Void serveRequests(Socket socket) throws IOException {
+        try (socket) {
+            socket.setTcpNoDelay(true);
+            DataInputStream input = new DataInputStream(socket.getInputStream());
+            DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+            while (true) {
+                ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+                RequestHeader header = RequestHeader.parse(frame);
+                ApiMessage request = AbstractRequest.parseRequest(
+                                header.apiKey(), header.apiVersion(), new ByteBufferAccessor(frame))
+                        .request
+                        .data();
+                ByteBuffer response = RequestUtils.serialize(
+                        header.toResponseHeader().data(),
+                        header.toResponseHeader().headerVersion(),
+                        createResponse(header.apiKey(), request),
+                        header.apiVersion());
+                output.writeInt(response.remaining());
+                output.write(Utils.toArray(response));
+            }
+        }
+    }
+
+    private ApiMessage createResponse(ApiKeys key, ApiMessage request) {
+        return switch (key) {
+            case API_VERSIONS -> describeVersions();
+            case DESCRIBE_CLUSTER -> describeCluster();
+            case METADATA -> describeTopic();
+            case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
+            case OFFSET_FOR_LEADER_EPOCH -> findEpochEnd((OffsetForLeaderEpochRequestData) request);
+            default ->
+                new FetchResponseData()
+                        .setResponses(List.of(new FetchableTopicResponse()
+                                .setTopicId(TOPIC_ID)
+                                .setPartitions(List.of(new PartitionData()
+                                        .setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code())
+                                        .setRecords(MemoryRecords.EMPTY)))));
+        };
+    }
+
+    private static ApiMessage describeVersions() {
+        ApiVersionsResponseData response = new ApiVersionsResponseData();
+        APIS.forEach(key -> response.apiKeys().add(key.toApiVersion(false).orElseThrow()));
+        return response;
+    }
+
+    private ApiMessage describeCluster() {
+        DescribeClusterResponseData response = new DescribeClusterResponseData();
+        view.isr.forEach(broker -> response.brokers()
+                .add(new DescribeClusterBroker()
+                        .setBrokerId(broker.id)
+                        .setHost(host)
+                        .setPort(broker.id)));
+        return response;
+    }
+
+    private ApiMessage describeTopic() {
+        MetadataResponseData response = new MetadataResponseData().setClusterId("cluster");
+        view.isr.forEach(broker -> response.brokers()
+                .add(new MetadataResponseBroker()
+                        .setNodeId(broker.id)
+                        .setHost(host)
+                        .setPort(broker.id)));
+        List<Integer> ids = view.isr.stream().map(broker -> broker.id).toList();
+        response.topics()
+                .add(new MetadataResponseTopic()
+                        .setName(TOPIC)
+                        .setTopicId(TOPIC_ID)
+                        .setPartitions(List.of(new MetadataResponsePartition()
+                                .setLeaderId(ids.get(0))
+                                .setLeaderEpoch(view.getLeaderEpoch())
+                                .setReplicaNodes(ids)
+                                .setIsrNodes(ids))));
+        return response;
+    }
+
+    private ApiMessage listOffsets(ListOffsetsRequestData request) {
+        boolean isEarliest =
+                request.topics().get(0).partitions().get(0).timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP;
+        return new ListOffsetsResponseData()
+                .setTopics(List.of(new ListOffsetsTopicResponse()
+                        .setName(TOPIC)
+                        .setPartitions(List.of(new ListOffsetsPartitionResponse()
+                                .setOffset(isEarliest ? 0 : view.epochEnds.get(view.getLeaderEpoch()))
+                                .setLeaderEpoch(isEarliest ? 0 : view.getLeaderEpoch())))));
+    }
+
+    /** Checks the epoch before the role, as Kafka does. */
+    private ApiMessage findEpochEnd(OffsetForLeaderEpochRequestData request) {
+        OffsetForLeaderPartition query =
+                request.topics().iterator().next().partitions().get(0);
+        EpochEndOffset end = new EpochEndOffset();
+        if (query.currentLeaderEpoch() < view.getLeaderEpoch()) {
+            end.setErrorCode(Errors.FENCED_LEADER_EPOCH.code());
+        } else if (query.currentLeaderEpoch() > view.getLeaderEpoch()) {
+            end.setErrorCode(Errors.UNKNOWN_LEADER_EPOCH.code());
+        } else if (view.isr.get(0).id != id) {
+            end.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        } else if (query.leaderEpoch() <= view.getLeaderEpoch()) {
+            end.setLeaderEpoch(query.leaderEpoch()).setEndOffset(view.epochEnds.get(query.leaderEpoch()));
+        }
+        OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
+        response.topics().add(new OffsetForLeaderTopicResult().setTopic(TOPIC).setPartitions(List.of(end)));
+        return response;
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        executor.shutdownNow();
+    }
+}
