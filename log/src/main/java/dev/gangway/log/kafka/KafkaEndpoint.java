@@ -46,15 +46,16 @@ public final class KafkaEndpoint {
         GroupRegistry groups = new GroupRegistry(service, views, loop);
         MembershipHandler membershipHandler = new MembershipHandler(groups);
         GroupAdminHandler groupAdminHandler = new GroupAdminHandler(groups, service);
-        MetadataHandler metadataHandler = new MetadataHandler(service, views, loop);
         ResponseBudget responses = new ResponseBudget(loop);
+        MetadataHandler metadataHandler = new MetadataHandler(service, views, loop, responses);
         fetchHandler = new FetchHandler(service, views, loop, responses);
 
         ApiTable apis = new ApiTable();
         apis.addHandler(ApiKeys.PRODUCE, produceHandler::handleProduce);
         apis.addHandler(ApiKeys.INIT_PRODUCER_ID, produceHandler::handleInitProducerId);
         apis.addHandler(ApiKeys.FETCH, fetchHandler::handleFetch);
-        apis.addHandler(ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(service, views)::handleListOffsets);
+        apis.addHandler(
+                ApiKeys.LIST_OFFSETS, new ListOffsetsHandler(service, views, loop, responses)::handleListOffsets);
         apis.addHandler(ApiKeys.METADATA, metadataHandler::handleMetadata);
         apis.addHandler(ApiKeys.DESCRIBE_CLUSTER, metadataHandler::handleDescribeCluster);
         apis.addHandler(ApiKeys.CREATE_TOPICS, topicAdminHandler::handleCreateTopics);

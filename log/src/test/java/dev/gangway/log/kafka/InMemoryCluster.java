@@ -51,6 +51,11 @@ final class InMemoryCluster {
     private long topologyVersion;
     private int nextTopicId = 1;
     private int readCount;
+    /** If it is positive, every read lasts this long, as on a disk. */
+    volatile long readDelayNs;
+
+    private long runningReadBytes;
+    private long maxRunningReadBytes;
 
     synchronized PartitionService addNode(String nodeId, Address kafkaAddress, EventLoop loop) {
         nodes.add(new LogNodeInfo(nodeId, nodes.size(), kafkaAddress, kafkaAddress, true));
@@ -84,6 +89,16 @@ final class InMemoryCluster {
 
     synchronized int getReadCount() {
         return readCount;
+    }
+
+    /** The most bytes that delayed reads have held at one time. */
+    synchronized long getMaxRunningReadBytes() {
+        return maxRunningReadBytes;
+    }
+
+    private synchronized void addRunningReadBytes(int byteCount) {
+        runningReadBytes += byteCount;
+        maxRunningReadBytes = Math.max(maxRunningReadBytes, runningReadBytes);
     }
 
     /** The first live node leads every shard. */
@@ -246,7 +261,13 @@ final class InMemoryCluster {
                 }
             }
             ReadResult result = new ReadResult(status, batches);
-            if (loop.getRandom().nextBoolean()) {
+            if (readDelayNs > 0) {
+                addRunningReadBytes(batches.readableBytes());
+                loop.scheduleTask(readDelayNs, () -> {
+                    addRunningReadBytes(-batches.readableBytes());
+                    callback.accept(result);
+                });
+            } else if (loop.getRandom().nextBoolean()) {
                 callback.accept(result);
             } else {
                 loop.executeTask(() -> callback.accept(result));

@@ -42,6 +42,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -57,6 +58,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.MemoryRecords;
 import org.apache.kafka.common.record.SimpleRecord;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -323,6 +325,103 @@ class WireProtocolTest {
                         .partitions())
                 .filteredOn(partition -> partition.records().sizeInBytes() > 0)
                 .isNotEmpty();
+    }
+
+    @Test
+    void boundsTheReadsOfLookupsByTime() {
+        appendLargeBatches(40);
+        List<ListOffsetsRequestData.ListOffsetsPartition> partitions = IntStream.range(0, 40)
+                .mapToObj(index -> new ListOffsetsRequestData.ListOffsetsPartition()
+                        .setPartitionIndex(index)
+                        .setTimestamp(index % 2 == 0 ? 0 : ListOffsetsRequest.MAX_TIMESTAMP))
+                .toList();
+        ListOffsetsRequestData request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName("events")
+                        .setPartitions(partitions)));
+        List<RawClient> clients = Stream.generate(this::connectClient).limit(24).toList();
+        clients.forEach(client -> client.sendRequest(request, 7));
+
+        for (RawClient client : clients) {
+            waitForResponses(client, 1);
+            assertThat(client.takeResponse(ListOffsetsResponseData.class)
+                            .topics()
+                            .get(0)
+                            .partitions())
+                    .hasSize(40)
+                    .allMatch(partition -> partition.errorCode() == 0 && partition.offset() == 0);
+        }
+        assertThat(cluster.getMaxRunningReadBytes()).isLessThan(160 << 20);
+    }
+
+    @Test
+    void boundsTheReadsOfFetchesWhoseBatchesExceedTheirShare() {
+        appendLargeBatches(40);
+        List<RawClient> clients = Stream.generate(this::connectClient).limit(12).toList();
+        clients.forEach(client -> client.sendRequest(createFetch(), 11));
+
+        clients.forEach(client -> waitForResponses(client, 1));
+
+        assertThat(cluster.getMaxRunningReadBytes()).isLessThan(128 << 20);
+    }
+
+    private void appendLargeBatches(int partitionCount) {
+        RawClient producer = connectClient();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            sendAndReceive(producer, createProduce(-1, partition, 900_000), 8, ProduceResponseData.class);
+        }
+        cluster.readDelayNs = Duration.ofMillis(20).toNanos();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void livePartitionDoesNotStarveABacklogUnderASmallFetchLimit(long appendBytesPerSecond) {
+        RawClient client = connectClient();
+        for (int index = 0; index < 4; index++) {
+            sendAndReceive(client, createProduce(-1, index % 2, 1_000), 8, ProduceResponseData.class);
+        }
+        cluster.backlogEndOffset = 1;
+        cluster.appendBytesPerSecond = appendBytesPerSecond;
+        FetchRequestData fetch = createFetch().setMaxBytes(1_500);
+        fetch.topics().get(0).partitions().get(1).setFetchOffset(1);
+
+        Set<Integer> readPartitions = new TreeSet<>();
+        for (int index = 0; index < 20; index++) {
+            sendAndReceive(client, fetch, 11, FetchResponseData.class).responses().get(0).partitions().stream()
+                    .filter(partition -> FetchResponse.recordsSize(partition) > 0)
+                    .forEach(partition -> readPartitions.add(partition.partitionIndex()));
+        }
+
+        assertThat(readPartitions).containsExactly(0, 1);
+    }
+
+    @Test
+    void largeMetadataResponsesCountAgainstTheResponseBudget() {
+        for (int index = 0; index < 40; index++) {
+            cluster.addTopic("large-" + index, TopicKind.INPUT, 4096, 1000);
+        }
+        MetadataRequestData request = new MetadataRequestData().setTopics(null);
+        List<RawClient> stalledClients =
+                Stream.generate(this::connectClient).limit(40).toList();
+        for (RawClient client : stalledClients) {
+            client.connection.setReadEnabled(false);
+            client.sendRequest(request, 8);
+        }
+        simulator.runFor(Duration.ofMillis(100));
+        RawClient client = connectClient();
+        client.sendRequest(request, 8);
+        simulator.runFor(Duration.ofMillis(500));
+        assertThat(client.getResponseCount()).isZero();
+
+        waitForResponses(client, 1);
+
+        assertThat(client.takeResponse(MetadataResponseData.class)
+                        .topics()
+                        .find("large-39")
+                        .partitions())
+                .hasSize(4096)
+                .last()
+                .matches(partition -> partition.partitionIndex() == 4095 && partition.leaderId() == 0);
     }
 
     @Test

@@ -4,12 +4,16 @@ import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.AuthorizedOperations;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.runtime.EventLoop;
+import java.util.AbstractList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -41,14 +45,19 @@ public final class MetadataHandler {
     /** Older clients use no leader hints, and some keep a partition's epoch when the topic id changes. */
     private static final int LEADER_EPOCH_VERSION = 12;
 
+    /** A response with more partitions waits for the {@link ResponseBudget}. Smaller ones must not, since failovers need them. */
+    private static final int MAX_UNBUDGETED_PARTITION_COUNT = 4096;
+
     private final PartitionService service;
     private final ClusterViewCache views;
     private final EventLoop loop;
+    private final ResponseBudget budget;
 
-    public MetadataHandler(PartitionService service, ClusterViewCache views, EventLoop loop) {
+    public MetadataHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
         this.service = service;
         this.views = views;
         this.loop = loop;
+        this.budget = budget;
     }
 
     public void handleMetadata(KafkaRequest<MetadataRequestData> request) {
@@ -89,11 +98,24 @@ public final class MetadataHandler {
         if (failingOver && loop.getNanoTime() - deadlineNs < 0) {
             loop.scheduleTask(POLL_INTERVAL_NS, () -> answerAfterFailover(request, deadlineNs));
         } else {
-            sendMetadata(request, view);
+            sendMetadata(request);
         }
     }
 
-    private static void sendMetadata(KafkaRequest<MetadataRequestData> request, ClusterView view) {
+    /** The budget counts a response once it is sent, so the reservation is empty. The view may change during the wait. */
+    private void sendMetadata(KafkaRequest<MetadataRequestData> request) {
+        MetadataResponseData response = createResponse(request, views.getView());
+        if (response.topics().stream()
+                        .mapToLong(topic -> topic.partitions().size())
+                        .sum()
+                <= MAX_UNBUDGETED_PARTITION_COUNT) {
+            request.sendResponse(response);
+        } else {
+            budget.reserveBytes(0, byteCount -> request.sendResponse(createResponse(request, views.getView())));
+        }
+    }
+
+    private static MetadataResponseData createResponse(KafkaRequest<MetadataRequestData> request, ClusterView view) {
         MetadataResponseData response = new MetadataResponseData().setClusterId(view.getClusterId());
         for (LogNodeInfo node : view.getLiveNodes()) {
             response.brokers()
@@ -114,7 +136,7 @@ public final class MetadataHandler {
         if (request.getBody().includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(AuthorizedOperations.encodeForCluster(request));
         }
-        request.sendResponse(response);
+        return response;
     }
 
     /** Leaves one way to request a topic by name and one by id, which bounds the size of the response. */
@@ -140,18 +162,29 @@ public final class MetadataHandler {
             result.setTopicAuthorizedOperations(AuthorizedOperations.encodeForTopic(request, topic));
         }
         int leaderEpoch = request.getVersion() >= LEADER_EPOCH_VERSION ? view.getLeaderEpoch() : -1;
-        for (int partition = 0; partition < topic.partitionCount(); partition++) {
-            result.partitions().add(describePartition(view, topic, partition).setLeaderEpoch(leaderEpoch));
-        }
-        return result;
+        Map<Integer, MetadataResponsePartition> partitionsByShardId = new HashMap<>();
+        // A cluster may have millions of partitions, so each element exists only while it is serialized.
+        return result.setPartitions(new AbstractList<>() {
+            @Override
+            public MetadataResponsePartition get(int partition) {
+                return partitionsByShardId
+                        .computeIfAbsent(topic.findShardId(partition), shardId -> describeShard(view, shardId))
+                        .duplicate()
+                        .setPartitionIndex(partition)
+                        .setLeaderEpoch(leaderEpoch);
+            }
+
+            @Override
+            public int size() {
+                return topic.partitionCount();
+            }
+        });
     }
 
-    private static MetadataResponsePartition describePartition(ClusterView view, TopicInfo topic, int partition) {
-        MetadataResponsePartition result = new MetadataResponsePartition()
-                .setPartitionIndex(partition)
-                .setLeaderId(-1)
-                .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
-        ShardInfo shard = view.findShard(topic.findShardId(partition));
+    private static MetadataResponsePartition describeShard(ClusterView view, int shardId) {
+        MetadataResponsePartition result =
+                new MetadataResponsePartition().setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+        ShardInfo shard = view.findShard(shardId);
         if (shard == null) {
             return result;
         }

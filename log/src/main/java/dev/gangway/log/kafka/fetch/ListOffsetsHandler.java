@@ -4,11 +4,13 @@ import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.Countdown;
 import dev.gangway.log.kafka.wire.ErrorCodes;
 import dev.gangway.log.kafka.wire.KafkaRequest;
+import dev.gangway.log.kafka.wire.ResponseBudget;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.OffsetRange;
 import dev.gangway.log.service.PartitionService.Status;
 import dev.gangway.log.service.PartitionService.TimestampResult;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,15 +30,20 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 public final class ListOffsetsHandler {
     private final PartitionService service;
     private final ClusterViewCache views;
+    private final EventLoop loop;
+    private final ResponseBudget budget;
 
-    public ListOffsetsHandler(PartitionService service, ClusterViewCache views) {
+    public ListOffsetsHandler(PartitionService service, ClusterViewCache views, EventLoop loop, ResponseBudget budget) {
         this.service = service;
         this.views = views;
+        this.loop = loop;
+        this.budget = budget;
     }
 
     public void handleListOffsets(KafkaRequest<ListOffsetsRequestData> request) {
         ListOffsetsResponseData response = new ListOffsetsResponseData();
         Countdown countdown = new Countdown(() -> request.sendResponse(response));
+        SearchQueue searches = new SearchQueue(budget, loop);
         Map<Integer, List<Consumer<Boolean>>> lookupsByShardId = new TreeMap<>();
         for (ListOffsetsTopic requestedTopic : request.getBody().topics()) {
             ListOffsetsTopicResponse topicResponse = new ListOffsetsTopicResponse().setName(requestedTopic.name());
@@ -52,13 +59,13 @@ public final class ListOffsetsHandler {
                 } else if (topic == null) {
                     result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
                 } else if (isEarliest(partition.timestamp())) {
-                    findOffset(topic.id(), partition, result, countdown);
+                    findOffset(topic.id(), partition, result, countdown, searches);
                 } else {
                     lookupsByShardId
                             .computeIfAbsent(topic.findShardId(partition.partitionIndex()), id -> new ArrayList<>())
                             .add(confirmed -> {
                                 if (confirmed) {
-                                    findOffset(topic.id(), partition, result, countdown);
+                                    findOffset(topic.id(), partition, result, countdown, searches);
                                 } else {
                                     setResult(result, Status.NOT_LEADER, -1, -1);
                                 }
@@ -78,7 +85,11 @@ public final class ListOffsetsHandler {
     }
 
     private void findOffset(
-            int topicId, ListOffsetsPartition partition, ListOffsetsPartitionResponse result, Countdown countdown) {
+            int topicId,
+            ListOffsetsPartition partition,
+            ListOffsetsPartitionResponse result,
+            Countdown countdown,
+            SearchQueue searches) {
         long timestamp = partition.timestamp();
         boolean earliest = isEarliest(timestamp);
         OffsetRange range = service.getOffsetRange(topicId, partition.partitionIndex());
@@ -92,16 +103,19 @@ public final class ListOffsetsHandler {
             result.setErrorCode(Errors.UNSUPPORTED_VERSION.code());
         } else {
             countdown.addPart();
-            Consumer<TimestampResult> callback = found -> {
-                setResult(result, found.status(), found.offset(), found.timestampMs());
-                countdown.completePart();
-            };
-            TimestampSearch search = new TimestampSearch(service, topicId, partition.partitionIndex());
-            if (timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
-                search.findNewestRecord(callback);
-            } else {
-                search.findFirstRecord(timestamp, callback);
-            }
+            searches.submitSearch(onComplete -> {
+                Consumer<TimestampResult> callback = found -> {
+                    setResult(result, found.status(), found.offset(), found.timestampMs());
+                    onComplete.run();
+                    countdown.completePart();
+                };
+                TimestampSearch search = new TimestampSearch(service, topicId, partition.partitionIndex());
+                if (timestamp == ListOffsetsRequest.MAX_TIMESTAMP) {
+                    search.findNewestRecord(callback);
+                } else {
+                    search.findFirstRecord(timestamp, callback);
+                }
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.fetch;
 
+import dev.gangway.log.kafka.produce.BatchValidator;
 import dev.gangway.log.kafka.topology.ClusterView;
 import dev.gangway.log.kafka.topology.ClusterViewCache;
 import dev.gangway.log.kafka.wire.BufferRecords;
@@ -45,7 +46,6 @@ final class PendingFetch {
 
     private static final int MAX_RESPONSE_BYTES = 32 << 20;
     private static final int MIN_READ_BYTES = 64 << 10;
-    private static final int MAX_CONCURRENT_READS = 32;
     private static final int LEADER_HINT_VERSION = 16;
 
     private enum State {
@@ -66,7 +66,7 @@ final class PendingFetch {
     private final List<Partition> partitions = new ArrayList<>();
     private final Set<Integer> shardIds = new HashSet<>();
     private final ArrayDeque<Partition> unreadPartitions = new ArrayDeque<>();
-    /** Those of a paced round, which are read after {@link #unreadPartitions}. */
+    /** Those of a paced round. */
     private final ArrayDeque<Partition> backlogPartitions = new ArrayDeque<>();
 
     private final int maxResponseBytes;
@@ -75,9 +75,13 @@ final class PendingFetch {
     private boolean answerDue;
     private boolean changedWhileReading;
     private boolean startingReads;
-    private int runningReadCount;
+    /** What the running reads may return. A read returns a whole batch, whatever its limit. */
+    private int runningReadBytes;
+
     private int reservedBytes;
     private boolean paced;
+    /** Random in each paced round, so that neither kind of partition starves the other of a small response. */
+    private boolean backlogFirst;
     /** What the round's backlog reads have returned, plus what the running ones may return. */
     private int backlogBytes;
 
@@ -163,7 +167,9 @@ final class PendingFetch {
     private void startRound() {
         state = State.READING;
         changedWhileReading = false;
+        List<Partition> unpaced = new ArrayList<>();
         List<Partition> backlog = new ArrayList<>();
+        boolean hasLiveTraffic = service.getAppendBytesPerSecond() > 0;
         for (Partition partition : partitions) {
             OffsetRange range = service.getOffsetRange(partition.topicId, partition.requested.partition());
             applyStatus(partition, range.status());
@@ -172,25 +178,32 @@ final class PendingFetch {
                 // Only the service can tell whether an offset after the end is out of range or not yet visible.
                 long offset = partition.requested.fetchOffset();
                 if (offset != range.endOffset()) {
-                    (service.isBacklog(partition.topicId, partition.requested.partition(), offset)
+                    (hasLiveTraffic && service.isBacklog(partition.topicId, partition.requested.partition(), offset)
                                     ? backlog
-                                    : unreadPartitions)
+                                    : unpaced)
                             .add(partition);
                 }
             }
         }
-        paced = !backlog.isEmpty() && service.getAppendBytesPerSecond() > 0;
+        enqueuePartitions(unpaced, unreadPartitions);
+        enqueuePartitions(backlog, backlogPartitions);
+        paced = !backlog.isEmpty();
         if (paced) {
-            // A client that always lists its partitions in the same order must progress in all of them.
-            Collections.rotate(backlog, loop.getRandom().nextInt(backlog.size()));
-            backlogPartitions.addAll(backlog);
+            backlogFirst = loop.getRandom().nextBoolean();
             pacer.submitRead(this::reserveBytes);
-        } else if (unreadPartitions.isEmpty() && backlog.isEmpty()) {
+        } else if (unreadPartitions.isEmpty()) {
             finishRound();
         } else {
-            unreadPartitions.addAll(backlog);
             reserveBytes();
         }
+    }
+
+    /** A client that always lists its partitions in the same order must progress in all of them. */
+    private void enqueuePartitions(List<Partition> readable, ArrayDeque<Partition> queue) {
+        if (readable.size() > 1) {
+            Collections.rotate(readable, loop.getRandom().nextInt(readable.size()));
+        }
+        queue.addAll(readable);
     }
 
     private void reserveBytes() {
@@ -207,33 +220,46 @@ final class PendingFetch {
             return;
         }
         startingReads = true;
-        while (runningReadCount < MAX_CONCURRENT_READS && recordBytes < reservedBytes) {
-            if (!unreadPartitions.isEmpty()) {
-                readPartition(unreadPartitions.remove(), bytesPerRead, byteCount -> {});
-            } else if (!backlogPartitions.isEmpty() && BacklogPacer.READ_BYTES - backlogBytes >= MIN_READ_BYTES) {
+        while (canStartRead()) {
+            boolean canReadBacklog =
+                    !backlogPartitions.isEmpty() && BacklogPacer.READ_BYTES - backlogBytes >= MIN_READ_BYTES;
+            if (canReadBacklog && (backlogFirst || unreadPartitions.isEmpty())) {
                 int maxBytes = Math.min(bytesPerRead, BacklogPacer.READ_BYTES - backlogBytes);
                 backlogBytes += maxBytes;
                 readPartition(backlogPartitions.remove(), maxBytes, byteCount -> backlogBytes += byteCount - maxBytes);
+            } else if (!unreadPartitions.isEmpty()) {
+                readPartition(unreadPartitions.remove(), bytesPerRead, byteCount -> {});
             } else {
                 break;
             }
         }
         startingReads = false;
-        if (runningReadCount == 0) {
+        if (runningReadBytes == 0) {
             finishRound();
         }
     }
 
+    /** A further concurrent read starts only if the reservation covers all that the reads may return. */
+    private boolean canStartRead() {
+        return runningReadBytes == 0
+                ? recordBytes < reservedBytes
+                : recordBytes + runningReadBytes + getMaxReadBytes() <= reservedBytes;
+    }
+
+    private int getMaxReadBytes() {
+        return Math.max(bytesPerRead, BatchValidator.MAX_BATCH_BYTES);
+    }
+
     private void readPartition(Partition partition, int maxBytes, IntConsumer sizeListener) {
         FetchPartition requested = partition.requested;
-        runningReadCount++;
+        runningReadBytes += getMaxReadBytes();
         service.readPartition(
                 partition.topicId,
                 requested.partition(),
                 requested.fetchOffset(),
                 Math.max(1, Math.min(Math.min(requested.partitionMaxBytes(), maxBytes), maxResponseBytes)),
                 result -> {
-                    runningReadCount--;
+                    runningReadBytes -= getMaxReadBytes();
                     sizeListener.accept(result.batches().readableBytes());
                     addRecords(partition, result);
                     startReads();

@@ -41,8 +41,8 @@ final class TimestampSearch {
     /** The first record with the largest timestamp, which the last batch has. */
     void findNewestRecord(Consumer<TimestampResult> callback) {
         PartitionService.OffsetRange range = service.getOffsetRange(topicId, partition);
-        if (range.startOffset() == range.endOffset()) {
-            callback.accept(NOT_FOUND);
+        if (range.status() != Status.OK || range.startOffset() == range.endOffset()) {
+            callback.accept(new TimestampResult(range.status(), -1, -1));
             return;
         }
         readBatch(range.endOffset() - 1, callback, batch -> findFirstRecord(batch.maxTimestamp(), callback));
