@@ -132,7 +132,7 @@ class JobLifecycleTest {
     @Test
     void fatalErrorFailsTheJobUntilItIsResumed() {
         String workerId = cluster.submitJob("job", 2).workers().get(0);
-        cluster.workers.get(workerId).failAttempts("state exceeds the memory limit", null, true);
+        cluster.workers.get(workerId).exceedMemoryLimit();
         cluster.runForMs(5_000);
         JobStatus job = cluster.getJob("job");
         assertThat(job.state()).isEqualTo(JobState.FAILED);

@@ -113,6 +113,16 @@ class ShardSupervisionTest {
     }
 
     @Test
+    void onlyWorkerOfAJobThatReachesNoLogNodeIsExcluded() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+        String workerId = cluster.submitJob("job", 1).workers().get(0);
+        cluster.runForMs(1_000);
+        cluster.behavior.unreachableLogNodes.put(workerId, cluster.logNodes.keySet());
+        cluster.waitUntilRunning("job", job -> !job.workers().contains(workerId), 4);
+        assertThat(listShards(cluster)).allMatch(shard -> shard.leaderEpoch() == 1);
+    }
+
+    @Test
     void failedReplicaIsRebuiltOnAnotherNodeAndIsNoLongerAFounder() {
         SimulatedCluster cluster = startJob(4);
         FakeLogNode failed = cluster.logNodes.get("log-0");

@@ -166,7 +166,8 @@ final class DataLoop {
                 : ", which it shares with other jobs; this job has " + (ownBytes >> 20) + " MiB";
         runOnMember(
                 jobId,
-                member -> member.failPermanently("state of " + (usedBytes >> 20) + " MiB exceeds the memory limit of "
+                member -> member.failForMemoryLimit("state of " + (usedBytes >> 20)
+                        + " MiB exceeds the memory limit of "
                         + (services.memoryLimitBytes() >> 20) + " MiB on " + config.nodeId() + " loop " + loopIndex
                         + share
                         + "; give the workers more memory or the job more parallelism, then resume the job"));

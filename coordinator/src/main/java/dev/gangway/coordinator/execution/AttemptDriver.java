@@ -129,7 +129,7 @@ public final class AttemptDriver {
         return deployment.jobId();
     }
 
-    Set<String> getWorkerIds() {
+    public Set<String> getWorkerIds() {
         return incarnations.keySet();
     }
 
@@ -137,7 +137,7 @@ public final class AttemptDriver {
         return committer.getLastProgressMs();
     }
 
-    boolean hasCommitted() {
+    public boolean hasCommitted() {
         return hasCommitted;
     }
 

@@ -187,7 +187,7 @@ public final class Execution {
                 .collect(Collectors.joining());
         String cause = "worker " + workerId + ": " + reason;
         if (error.fatal()) {
-            failAttempt(new AttemptFailure(workerId, cause, true));
+            failAttempt(new AttemptFailure(workerId, cause, true, error.outOfMemory()));
             return;
         }
         suspects.addVotes(workerId, 1);

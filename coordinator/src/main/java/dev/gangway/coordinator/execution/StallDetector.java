@@ -125,7 +125,7 @@ final class StallDetector {
 
     /**
      * Workers cannot reach a log node that works. Moving its leaders restarts nothing, so that comes first. A worker
-     * that then cannot reach the next leader either is itself the cause. If most workers wait for several log nodes,
+     * that then cannot reach the next leader either is itself the cause. If most workers of the cluster wait for several log nodes,
      * the log is probably overloaded.
      */
     private @Nullable AttemptFailure handleLogWait(List<MemberProgress> blocked, long stallMs) {
@@ -142,7 +142,7 @@ final class StallDetector {
         boolean leadersCanMove = membership.getLogNodes().size() > 1 && !exclusions.isExcluded(logNodeId);
         boolean firstNode = logNodes.countNodes() == 1 && exclusions.countExcluded(membership.getLogNodes()) == 0;
         if (!(leadersCanMove && firstNode)
-                && 2 * workers.countNodes() <= driver.getWorkerIds().size()) {
+                && 2 * workers.countNodes() <= membership.getWorkers().size()) {
             return excludeWorker(requireNonNull(workers.findMostVotedNode()), "cannot reach log node " + logNodeId);
         } else if (leadersCanMove && (logNodes.countNodes() == 1 || stallMs >= START_TIMEOUT_MS)) {
             exclusions.recordFault(

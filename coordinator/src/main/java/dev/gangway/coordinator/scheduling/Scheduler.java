@@ -37,7 +37,7 @@ public final class Scheduler {
     private static final long CHECK_INTERVAL_MS = 100;
     /** Workers tend to return together, so a waiting job takes a smaller group only when no more have joined. */
     private static final long SETTLE_MS = 1_000;
-    /** One copy retries a fatal failure at this interval. If the job is the cause, the other copy fails meanwhile. */
+    /** One copy, or a job with {@link LostWorkers}, retries a fatal failure at this interval. */
     private static final long FATAL_RETRY_MS = 10_000;
 
     /**
@@ -59,6 +59,7 @@ public final class Scheduler {
     private final WorkerPool pool;
     private final CopyLags copyLags;
     private final JobSteps steps;
+    private final LostWorkers lostWorkers = new LostWorkers();
 
     public Scheduler(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
@@ -83,6 +84,9 @@ public final class Scheduler {
     /** Proposes whatever is due. */
     public void scheduleJobs() {
         deleteWithdrawnJobs();
+        store.getProposed()
+                .getCopies()
+                .forEach(copy -> lostWorkers.recordExecution(copy, executor.findExecution(copy)));
         stopCompletedJobs();
         Metadata metadata = store.getProposed();
         Map<Long, Trigger> triggers = new TreeMap<>();
@@ -115,8 +119,12 @@ public final class Scheduler {
                         && copy.state().occupiesSlots()
                         && triggers.containsKey(copy.firstCopyId()))
                 .forEach(copy -> triggers.putIfAbsent(copy.id(), new Trigger(null, "the first copy restarts", false)));
+        GroupPlanner.Goal goal =
+                triggers.keySet().stream().map(metadata::getJob).anyMatch(this::lacksLostWorkers)
+                        ? GroupPlanner.Goal.BALANCE
+                        : GroupPlanner.Goal.FAST_RESTORE;
         Map<Long, Optional<TaskGroup>> groups =
-                triggers.isEmpty() ? new TreeMap<>() : planSlots(metadata, triggers, GroupPlanner.Goal.FAST_RESTORE);
+                triggers.isEmpty() ? new TreeMap<>() : planSlots(metadata, triggers, goal);
         groups.forEach((jobId, group) ->
                 allocation.put(jobId, group.map(TaskGroup::parallelism).orElse(0)));
         groups.entrySet()
@@ -223,12 +231,19 @@ public final class Scheduler {
             if (copy.state().occupiesSlots() && !copy.awaitsFirstCopy()) {
                 Execution execution = executor.findExecution(copy);
                 failure = execution == null ? null : execution.getFailure();
-                if (failure == null || !failure.fatal()) {
+                if (failure == null || !failure.fatal() || lacksLostWorkers(copy)) {
                     return null;
                 }
             }
         }
         return failure;
+    }
+
+    private boolean lacksLostWorkers(Job copy) {
+        return lostWorkers.explainsFailure(
+                copy,
+                executor.findExecution(copy),
+                pool.listUsableWorkers(store.getProposed()).size());
     }
 
     /** Returns the next group of each job that has a trigger or must shrink, by id; empty if the job must wait. */

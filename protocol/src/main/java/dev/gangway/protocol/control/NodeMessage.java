@@ -190,9 +190,15 @@ public sealed interface NodeMessage {
      *
      * @param peer the worker whose connection broke, if that is the cause
      * @param fatal true if a restart would fail again, so the job becomes FAILED until it is resumed
+     * @param outOfMemory whether the fatal cause is the memory limit, which more workers may cure
      */
     record AttemptFailed(
-            long attempt, String reason, @Nullable String peer, boolean fatal) implements AttemptReport {}
+            long attempt, String reason, @Nullable String peer, boolean fatal, boolean outOfMemory)
+            implements AttemptReport {
+        public AttemptFailed(long attempt, String reason, @Nullable String peer, boolean fatal) {
+            this(attempt, reason, peer, fatal, false);
+        }
+    }
 
     /**
      * A member waits at a batch with {@code schemaIds}, and repeats this message until {@link CoordinatorMessage.Schemas}

@@ -268,6 +268,10 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
         failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true));
     }
 
+    public void failForMemoryLimit(String reason) {
+        failAttempt(new NodeMessage.AttemptFailed(deployment.attempt(), reason, null, true, true));
+    }
+
     @Override
     public Deployment getDeployment() {
         return deployment;

@@ -1,0 +1,35 @@
+package dev.gangway.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.JobState;
+import org.junit.jupiter.api.Test;
+
+class LostWorkersTest {
+    private final SimulatedCluster cluster = new SimulatedCluster(1, 3, 100, 3);
+
+    @Test
+    void stateThatDoesNotFitOnTheSurvivorIsRestoredWhenWorkersReturn() {
+        assertThat(cluster.submitJob("job", 3).workers()).hasSize(3);
+        cluster.behavior.hungWorker = "worker-0";
+        cluster.behavior.restoring = true;
+        cluster.getHost("worker-1").killProcess();
+        cluster.getHost("worker-2").killProcess();
+        cluster.runForMs(3_000);
+        assertThat(cluster.getJob("job").workers()).containsExactly("worker-0");
+
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(2_000);
+        cluster.behavior.hungWorker = null;
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.RECOVERING);
+        assertThat(cluster.getJob("job").reason()).contains("memory limit");
+        cluster.addWorker(100);
+        cluster.addWorker(100);
+
+        assertThat(cluster.waitUntilRunning("job", job -> true, 10).workers()).hasSize(3);
+        cluster.workers.get("worker-0").exceedMemoryLimit();
+        cluster.runForMs(1_000);
+        assertThat(cluster.getJob("job").state()).isEqualTo(JobState.FAILED);
+    }
+}
