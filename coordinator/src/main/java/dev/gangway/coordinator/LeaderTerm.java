@@ -117,7 +117,7 @@ final class LeaderTerm implements MetadataStateMachine.Term, Membership.Listener
             if (change instanceof Change.CommitEpoch commit) {
                 Job job = metadata.getJob(commit.jobId());
                 executor.handleCommit(job);
-                if (metadata.findFence(job).pendingSwitch() != null) {
+                if (metadata.findFence(job).boundsAttempts()) {
                     clock.scheduleNs(0, switches::advanceSwitches);
                 }
             }

@@ -179,7 +179,7 @@ final class ClusterSimulation {
             status.jobs().stream()
                     .filter(job -> job.name().equals(spec.name()))
                     .forEach(job -> new OutputCheck(describeRun(spec, job), history)
-                            .checkOutput(job, visibility, findGapEndMs(spec, job, recoveredMs)));
+                            .checkOutput(job, visibility, mayHaveGaps(spec) ? recoveredMs : null));
         }
         List<LateCause> lateCauses = scenario.jobs().stream()
                 .filter(job -> job.source().topic().equals(Scenario.LIVE_TOPIC))
@@ -313,20 +313,11 @@ final class ClusterSimulation {
         awaitRunningJobs();
     }
 
-    /**
-     * A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible. So does one whose fill
-     * an edit has restarted, but only before the first row that its status reports.
-     */
-    private @Nullable Long findGapEndMs(JobSpec spec, JobStatus job, long recoveredMs) {
-        boolean deletesInput = scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1);
-        if (operator.hasRemovedWindow(spec) && (deletesInput || spec.source().mode() == JobSpec.Mode.BACKFILL)) {
-            return recoveredMs;
-        }
-        Long rowsAfterMs = job.history().rowsAfterMs().get(JobShapes.getAddedTopic(spec));
-        if (deletesInput && operator.hasEditedAfterAddingWindow(spec) && rowsAfterMs != null) {
-            return Math.min(recoveredMs, rowsAfterMs - JobShapes.MAX_WINDOW_MS);
-        }
-        return null;
+    /** A stage that is added again lacks the rows whose input is deleted, or whose fill is impossible. */
+    private boolean mayHaveGaps(JobSpec job) {
+        return operator.hasRemovedWindow(job)
+                && (job.source().mode() == JobSpec.Mode.BACKFILL
+                        || scenario.inputRetentionMs() < TimeUnit.DAYS.toMillis(1));
     }
 
     private void awaitRunningJobs() {

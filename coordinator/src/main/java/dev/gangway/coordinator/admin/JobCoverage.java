@@ -47,13 +47,21 @@ final class JobCoverage {
                         topic + " gets its first row at window_end " + formatTime(firstRowMs)
                                 + ", because the input of earlier windows is not available"));
             } else if (stage.filling()) {
-                long filledMs = fill == null ? Watermarks.MIN : fill.findEmittedWatermark();
+                long filledMs = Job.findFilledWatermark(fill, stage);
                 limits.add(new JobStatus.Coverage(
                         topic,
                         watermark,
                         topic + " is being computed from retained input, for rows from " + formatTime(firstRowMs)
                                 + " on; that has reached " + formatTime(filledMs)));
             }
+        }
+        if (fill != null && job.fence().defersSwitch()) {
+            limits.add(new JobStatus.Coverage(
+                    null,
+                    watermark,
+                    "the update takes effect when a stage that it removes or resizes has caught up. That stage is"
+                            + " being computed from retained input, and has reached "
+                            + formatTime(fill.findEmittedWatermark())));
         }
         return limits;
     }

@@ -183,7 +183,11 @@ final class JobOperations {
         // The order of the windows is that of the fields in a missing_key exception.
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
-            Fills.deleteFill(transaction, job);
+            // A fill that has started may have written rows, and retention may have deleted the input that it has read.
+            Job fill = metadata.findFill(job);
+            if (fill != null && !(Fills.hasStarted(fill) && JobSwitches.hasStarted(job))) {
+                Fills.deleteFill(transaction, job);
+            }
             if (JobSwitches.hasStarted(job)) {
                 JobSwitches.beginSwitch(transaction, job, null, "updating", clock.getWallClockMs());
             }

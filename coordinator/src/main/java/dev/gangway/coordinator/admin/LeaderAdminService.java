@@ -342,7 +342,7 @@ public final class LeaderAdminService implements AdminService {
     private Optional<JobStatus> findUpdatedJob(String name) {
         Job job = JobOperations.requireJob(store.getCommitted(), name);
         Job fill = store.getCommitted().findFill(job);
-        boolean undecided = job.fence().pendingSwitch() != null
+        boolean undecided = job.fence().boundsAttempts()
                 || movePlanner.isRescaling(job)
                 || (!job.definition().listFillingStages().isEmpty()
                         && (fill == null || (!Fills.hasStarted(fill) && fill.state() != JobState.FAILED)));

@@ -71,7 +71,7 @@ final class Deployments {
                 && !job.definition().listFillingStages().isEmpty()) {
             return Watermarks.MIN;
         }
-        return fence.pendingSwitch() == null || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
+        return !fence.boundsAttempts() || fence.endWatermark() == null ? Watermarks.MAX : fence.endWatermark();
     }
 
     /** A group that was planned during a switch has no tasks for a removed stage. */

@@ -108,7 +108,7 @@ final class EpochCommitter {
             proposeCommit(job, commit);
         }
         boolean urgent = job.state() == JobState.RECOVERING
-                || store.getProposed().findFence(job).pendingSwitch() != null;
+                || store.getProposed().findFence(job).boundsAttempts();
         boolean staysIdle = !urgent && collector.isIdle();
         // The committed watermark is that of the previous request, and so up to two intervals old.
         driver.getMetrics().recordIdleLag(idle ? 2 * IDLE_INTERVAL_MS : 0);
@@ -143,10 +143,11 @@ final class EpochCommitter {
                 .mapToLong(EmitPosition::emittedThrough)
                 .reduce(commit.watermark(), Math::min);
         Job fill = store.getProposed().findFill(job);
-        for (JobDefinition.Stage stage : job.definition().listFillingStages()) {
-            long startMs = job.definition().findWindow(stage.stageId()).findRowTime(stage.historyStart());
-            visibleWatermark =
-                    Math.min(visibleWatermark, fill == null ? startMs : Math.max(startMs, fill.findEmittedWatermark()));
+        for (JobDefinition definition : List.of(job.definition(), job.findRunningDefinition())) {
+            for (JobDefinition.Stage stage : definition.listFillingStages()) {
+                long startMs = definition.findWindow(stage.stageId()).findRowTime(stage.historyStart());
+                visibleWatermark = Math.min(visibleWatermark, Math.max(startMs, Job.findFilledWatermark(fill, stage)));
+            }
         }
         pendingCommitCount++;
         store.proposeChanges(

@@ -16,6 +16,9 @@ public record Fence(
         long baseEpoch,
         @Nullable Long endWatermark,
         @Nullable Switch pendingSwitch) {
+    /** An {@code endWatermark}: the previous definition runs without a bound, until another fence finds one. */
+    public static final long DEFERRED = Long.MAX_VALUE;
+
     static final Fence NONE = new Fence(0, 0, null, null);
 
     /**
@@ -24,6 +27,15 @@ public record Fence(
      * @param stopState the job's state afterwards, unless it continues
      */
     public record Switch(JobDefinition definition, @Nullable JobState stopState, long timeMs) {}
+
+    public boolean defersSwitch() {
+        return endWatermark != null && endWatermark == DEFERRED;
+    }
+
+    /** Whether attempts stop at {@code endWatermark}. */
+    public boolean boundsAttempts() {
+        return pendingSwitch != null && !defersSwitch();
+    }
 
     public JobFence toJobFence(long jobId) {
         return new JobFence(jobId, number, baseEpoch, endWatermark != null);

@@ -161,6 +161,16 @@ public record Job(
         return watermark;
     }
 
+    /** Whether {@code fill} computes {@code stage}. A stage that is added during a fill waits for the next one. */
+    public static boolean isInFill(@Nullable Job fill, JobDefinition.Stage stage) {
+        return fill != null && fill.definition.findStage(stage.stageId()) != null;
+    }
+
+    /** The watermark up to which {@code fill} has committed the rows of {@code stage}, or {@link Watermarks#MIN}. */
+    public static long findFilledWatermark(@Nullable Job fill, JobDefinition.Stage stage) {
+        return fill != null && isInFill(fill, stage) ? fill.findEmittedWatermark() : Watermarks.MIN;
+    }
+
     /** What the job's attempts run now. */
     public JobDefinition findRunningDefinition() {
         return fence.pendingSwitch() == null

@@ -99,18 +99,23 @@ public record JobDefinition(
     }
 
     public JobDefinition replaceStages(JobSpec newSpec, UnaryOperator<Stage> replacement) {
+        return replaceStageLists(newSpec, stages.stream().map(replacement).toList(), removedStages);
+    }
+
+    public JobDefinition replaceStageLists(
+            JobSpec newSpec, List<Stage> newStages, List<RemovedStage> newRemovedStages) {
         return new JobDefinition(
                 newSpec,
                 inputTopicId,
                 inputPartitionCount,
                 exceptionsTopicId,
-                stages.stream().map(replacement).toList(),
+                newStages,
                 lastStageId,
                 outputShardIds,
                 changelogShardIds,
                 startMs,
                 parentId,
-                removedStages,
+                newRemovedStages,
                 rebuilt);
     }
 

@@ -1,5 +1,7 @@
 package dev.gangway.coordinator.scheduling;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.JobDefinition;
@@ -14,6 +16,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,6 @@ public final class Fills {
         List<JobDefinition.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
         if (deduplicate != null) {
-            deduplicate = new JobSpec.Deduplicate(deduplicate.keyField(), deduplicate.retentionMs(), null);
             int changelogId = TopicOperations.addTopic(
                     transaction,
                     definition.spec().name() + ":" + fillId + ":changelog-0",
@@ -56,10 +58,7 @@ public final class Fills {
             startMs = Math.min(startMs, window.findRowTime(stage.historyStart()));
         }
         JobDefinition fill = new JobDefinition(
-                definition
-                        .spec()
-                        .replaceStages(definition.spec().name() + " (fill)", deduplicate, List.copyOf(windows))
-                        .replaceReplicas(1),
+                buildSpec(definition.spec(), windows),
                 definition.inputTopicId(),
                 definition.inputPartitionCount(),
                 Deployment.NO_TOPIC,
@@ -93,6 +92,54 @@ public final class Fills {
 
     static boolean hasReached(Job fill, long watermark) {
         return hasStarted(fill) && fill.findEmittedWatermark() >= watermark;
+    }
+
+    /**
+     * Whether the fill still has to write rows below {@code watermark} for a stage that an update of {@code parent} removes
+     * or resizes. Removing the stage is the remedy for a failed fill, so such a fill is not awaited.
+     */
+    static boolean hasPendingRows(Metadata metadata, Job parent, long watermark) {
+        Job fill = metadata.findFill(parent);
+        return fill != null
+                && fill.state() != JobState.FAILED
+                && !hasReached(fill, watermark)
+                && fill.definition().stages().stream()
+                        .anyMatch(stage -> parent.definition().findStage(stage.stageId()) == null);
+    }
+
+    /** Gives the fill its parent's settings, and removes the stages that the parent no longer has. It keeps its commit. */
+    static void updateFill(Transaction transaction, Job parent, long timeMs) {
+        Job fill = transaction.getMetadata().findFill(parent);
+        if (fill == null) {
+            return;
+        }
+        List<JobSpec.Window> windows = fill.spec().windows().stream()
+                .filter(window -> parent.definition().findStage(window.stageId()) != null)
+                .toList();
+        if (windows.isEmpty()) {
+            deleteFill(transaction, parent);
+            return;
+        }
+        JobDefinition definition = fill.definition()
+                .replaceStageLists(
+                        buildSpec(parent.spec(), windows),
+                        fill.definition().stages().stream()
+                                .filter(stage -> parent.definition().findStage(stage.stageId()) != null)
+                                .toList(),
+                        List.of());
+        if (!definition.equals(fill.definition())) {
+            transaction.addChange(new Change.DefineJob(fill.id(), definition, timeMs));
+            restartFill(transaction, parent, transaction.getMetadata().getJob(fill.id()));
+        }
+    }
+
+    private static JobSpec buildSpec(JobSpec parent, List<JobSpec.Window> windows) {
+        JobSpec.Deduplicate ids = parent.deduplicate();
+        return parent.replaceStages(
+                        parent.name() + " (fill)",
+                        ids == null ? null : new JobSpec.Deduplicate(ids.keyField(), ids.retentionMs(), null),
+                        List.copyOf(windows))
+                .replaceReplicas(1);
     }
 
     /** Starts the stages with the first windows that the retained input covers completely. */
@@ -162,10 +209,15 @@ public final class Fills {
             transaction.addChange(new Change.BeginAttempt(fill.id(), JobState.SUSPENDED, "", null, null));
             return;
         }
-        List<TaskGroup.Stage> stages = group.stages().stream()
-                .filter(stage -> stage.stageId() == TaskGroup.SOURCE_STAGE_ID
-                        || fill.definition().findStage(stage.stageId()) != null)
-                .map(stage -> new TaskGroup.Stage(stage.stageId(), stage.taskCounts(), stage.owners(), List.of()))
+        // A group that was planned during a switch has no tasks for a removed stage.
+        List<TaskGroup.Stage> stages = Stream.concat(
+                        Stream.of(TaskGroup.SOURCE_STAGE_ID),
+                        fill.definition().stages().stream().map(JobDefinition.Stage::stageId))
+                .map(stageId -> {
+                    TaskGroup.Stage tasks = requireNonNullElse(
+                            group.findStage(stageId), group.stages().get(1));
+                    return new TaskGroup.Stage(stageId, tasks.taskCounts(), tasks.owners(), List.of());
+                })
                 .toList();
         transaction.addChange(new Change.BeginAttempt(
                 fill.id(), JobState.RECOVERING, "", new TaskGroup(group.parallelism(), group.members(), stages), null));

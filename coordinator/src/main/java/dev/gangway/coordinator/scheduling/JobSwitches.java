@@ -7,6 +7,9 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.Watermarks;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Begin an attempt with the new definition, or stop.
  * </ol>
  *
- * A job that cannot reach the watermark switches at its committed one. Each partition then ends at its own position.
+ * A change of the definition stays pending until that watermark is committed, also while the job is suspended or failed.
+ * Only a stop may come earlier, and each partition then ends at its own position.
  */
 public final class JobSwitches {
     private JobSwitches() {}
@@ -59,6 +63,12 @@ public final class JobSwitches {
      * @param reached false if writers of the previous definition may still be running
      */
     static void endSwitch(Transaction transaction, Job job, boolean reached, long timeMs) {
+        long watermark = job.committed().watermark();
+        Job fill = transaction.getMetadata().findFill(job);
+        Job completeFill = fill != null && Fills.hasReached(fill, watermark) ? fill : null;
+        if (completeFill != null) {
+            Fills.deleteFill(transaction, job);
+        }
         job.listAllStages().stream()
                 .filter(stage -> job.definition().findStage(stage.stageId()) == null)
                 .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
@@ -66,36 +76,43 @@ public final class JobSwitches {
                 reached
                         ? new Change.UpdateFence(job.id(), job.fence().endWatermark(), null)
                         : new Change.FenceJob(job.id(), null));
-        long watermark = job.committed().watermark();
-        Job fill = transaction.getMetadata().findFill(job);
-        boolean filled = fill != null && Fills.hasReached(fill, watermark);
-        if (filled) {
-            Fills.deleteFill(transaction, job);
-        }
 
-        JobDefinition definition = job.definition()
-                .replaceStages(stage -> stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH
-                        ? stage.replaceHistory(watermark, false)
-                        : stage.replaceHistory(findHistoryStart(job, stage), stage.filling() && !filled));
-        transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
+        // These have written every row up to the watermark, so a later stage in the same topic begins there.
+        Set<Integer> endedTopicIds = job.findRunningDefinition().stages().stream()
+                .filter(stage -> reached
+                        && job.definition().findStage(stage.stageId()) == null
+                        && (!stage.filling() || Job.isInFill(completeFill, stage)))
+                .map(JobDefinition.Stage::outputTopicId)
+                .collect(Collectors.toSet());
+        JobDefinition old = job.definition();
+        List<JobDefinition.Stage> stages = old.stages().stream()
+                .map(stage -> {
+                    if (stage.historyStart() == JobDefinition.Stage.NEXT_SWITCH) {
+                        return stage.replaceHistory(watermark, false);
+                    }
+                    long historyStart = endedTopicIds.contains(stage.outputTopicId())
+                            ? old.findWindow(stage.stageId()).findWindowStart(watermark)
+                            : Watermarks.MIN;
+                    return stage.replaceHistory(
+                            Math.max(stage.historyStart(), historyStart),
+                            stage.filling() && !Job.isInFill(completeFill, stage));
+                })
+                .toList();
+        List<JobDefinition.RemovedStage> removedStages = old.removedStages().stream()
+                .map(removed -> endedTopicIds.contains(removed.outputTopicId())
+                        ? new JobDefinition.RemovedStage(
+                                removed.window(),
+                                removed.outputTopicId(),
+                                Math.max(
+                                        removed.historyStart(), removed.window().findWindowStart(watermark)))
+                        : removed)
+                .toList();
+        transaction.addChange(
+                new Change.DefineJob(job.id(), old.replaceStageLists(old.spec(), stages, removedStages), timeMs));
         Long endWatermark = job.fence().endWatermark();
-        if (endWatermark != null) {
+        if (endWatermark != null && !job.fence().defersSwitch()) {
             completeHistory(transaction, job.id(), Math.max(watermark, endWatermark), timeMs);
         }
-    }
-
-    /** A stage with new sizes begins where the one that it replaces has ended. */
-    private static long findHistoryStart(Job job, JobDefinition.Stage stage) {
-        boolean replaces = stage.filling()
-                && job.findRunningDefinition().stages().stream()
-                        .anyMatch(former -> former.outputTopicId() == stage.outputTopicId()
-                                && former.stageId() != stage.stageId()
-                                && !former.filling());
-        return replaces
-                ? Math.max(
-                        stage.historyStart(),
-                        job.definition().findWindow(stage.stageId()).findWindowStart(job.findEmittedWatermark()))
-                : stage.historyStart();
     }
 
     /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */
@@ -114,5 +131,6 @@ public final class JobSwitches {
         if (!definition.equals(old)) {
             transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         }
+        Fills.updateFill(transaction, transaction.getMetadata().getJob(jobId), timeMs);
     }
 }

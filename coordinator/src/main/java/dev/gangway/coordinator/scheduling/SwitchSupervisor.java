@@ -10,6 +10,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Fence;
 import dev.gangway.coordinator.metadata.Job;
+import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.Transaction;
@@ -17,7 +18,9 @@ import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
+import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class SwitchSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(SwitchSupervisor.class);
     private static final long CHECK_INTERVAL_MS = 100;
-    /** A switch waits this long for a stop's last rows, for lagging key groups and for a fill. */
+    /** A stop waits this long for its last rows, and a switch for a fill that it can take over. */
     private static final long TIMEOUT_MS = 3_000;
     /** The parent stops for a fill that is this close to its watermark. */
     private static final long MAX_FILL_LAG_MS = 1_000;
@@ -82,7 +85,10 @@ public final class SwitchSupervisor {
         Fence fence = job.fence();
         boolean outdated = fence.number() == 0;
         boolean confirmed = true;
-        long endWatermark = job.committed().watermark();
+        Job fill = store.getProposed().findFill(job);
+        long endWatermark = Math.max(
+                job.committed().watermark(),
+                fill == null ? Watermarks.MIN : fill.committed().watermark());
         for (int shardId : job.definition().listShardIds()) {
             ShardInfo shard = store.getProposed().findShard(shardId);
             ShardReport report = shard == null ? null : health.findServingReport(shard);
@@ -104,12 +110,28 @@ public final class SwitchSupervisor {
     }
 
     private void confirmFence(Transaction transaction, Job job, long endWatermark) {
-        transaction.addChange(
-                new Change.UpdateFence(job.id(), endWatermark, job.fence().pendingSwitch()));
+        transaction.addChange(new Change.UpdateFence(
+                job.id(),
+                shouldDefer(job, endWatermark - 2 * MAX_FILL_LAG_MS) ? Fence.DEFERRED : endWatermark,
+                job.fence().pendingSwitch()));
         InputLosses.completeLosses(transaction, job, endWatermark);
         if (job.fence().pendingSwitch() == null) {
             JobSwitches.completeHistory(transaction, job.id(), endWatermark, estimateLogTimeMs());
         }
+    }
+
+    /**
+     * Whether the job keeps running while its fill writes the rows of a removed stage, up to {@code watermark} or the time
+     * of the update. A new schema must apply when its command returns, so the job stalls for the fill instead.
+     */
+    private boolean shouldDefer(Job job, long watermark) {
+        Fence.Switch pending = job.fence().pendingSwitch();
+        return pending != null
+                && pending.stopState() == null
+                && Objects.equals(
+                        pending.definition().spec().source().schema(),
+                        job.spec().source().schema())
+                && Fills.hasPendingRows(store.getProposed(), job, Math.min(watermark, pending.timeMs()));
     }
 
     private @Nullable Consumer<Transaction> superviseSwitch(Job job) {
@@ -117,10 +139,16 @@ public final class SwitchSupervisor {
         if (pending == null) {
             return null;
         }
+        if (job.fence().defersSwitch()) {
+            return shouldDefer(job, job.committed().watermark() - MAX_FILL_LAG_MS)
+                    ? null
+                    : transaction -> JobSwitches.fenceJob(transaction, job, pending, "updating");
+        }
         long nowMs = clock.getWallClockMs();
         boolean timedOut = Math.abs(nowMs - pending.timeMs()) >= TIMEOUT_MS;
         Long endWatermark = job.fence().endWatermark();
-        boolean committed = endWatermark != null && job.committed().watermark() >= endWatermark;
+        boolean committed =
+                endWatermark != null && job.committed().watermark() >= endWatermark && !hasUnfinishedStage(job);
         boolean running = store.getProposed().findActiveCopy(job) != null;
         JobState stopState = pending.stopState();
         if (stopState != null) {
@@ -130,10 +158,9 @@ public final class SwitchSupervisor {
                     : null;
         }
 
-        if (job.state() != JobState.FAILED
-                && (!committed
-                        || (running && !timedOut && hasUnfinishedStage(job))
-                        || (job.needsSlots() && membership.isIncomplete()))) {
+        if (!committed
+                || (running && !timedOut && isFillAlmostComplete(job))
+                || (job.needsSlots() && membership.isIncomplete())) {
             return null;
         }
         return transaction -> {
@@ -141,7 +168,7 @@ public final class SwitchSupervisor {
                     "Job {} switches at watermark={}",
                     job.spec().name(),
                     job.committed().watermark());
-            JobSwitches.endSwitch(transaction, job, committed, estimateLogTimeMs());
+            JobSwitches.endSwitch(transaction, job, true, estimateLogTimeMs());
             if (job.needsSlots()) {
                 scheduler.deployJob(
                         transaction,
@@ -161,22 +188,34 @@ public final class SwitchSupervisor {
         return membership.estimateLogTimeMs().orElse(clock.getWallClockMs());
     }
 
-    /** Whether a removed stage still has rows to emit, or a fill is about to catch up. */
+    /** Whether a removed stage still has rows to emit below the committed watermark. */
     private boolean hasUnfinishedStage(Job job) {
-        Job fill = store.getProposed().findFill(job);
-        long watermark = job.committed().watermark();
         return job.committed().emitPositions().stream()
                         .anyMatch(position -> job.definition().findStage(position.stageId()) == null)
-                || (fill != null
-                        && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
-                        && !Fills.hasReached(fill, watermark));
+                || Fills.hasPendingRows(
+                        store.getProposed(), job, job.committed().watermark());
+    }
+
+    private boolean isFillAlmostComplete(Job job) {
+        Job fill = store.getProposed().findFill(job);
+        long watermark = job.committed().watermark();
+        return fill != null
+                && Fills.hasReached(fill, watermark - 2 * MAX_FILL_LAG_MS)
+                && !Fills.hasReached(fill, watermark);
     }
 
     private void stopJob(Transaction transaction, Job job, JobState state, boolean reached) {
         // A fill that has not caught up keeps committed_watermark behind the other stages' rows.
         boolean endsTogether =
                 reached && job.progress().visibleWatermark() >= job.committed().watermark();
-        JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
+        JobDefinition previous = job.findRunningDefinition();
+        if (reached || previous.equals(job.definition())) {
+            JobSwitches.endSwitch(transaction, job, reached, estimateLogTimeMs());
+        } else if (!state.hasEnded()) {
+            // The update's switch continues when the job is resumed.
+            transaction.addChange(
+                    new Change.FenceJob(job.id(), new Fence.Switch(previous, null, clock.getWallClockMs())));
+        }
         JobTransitions.stopJob(
                 transaction,
                 transaction.getMetadata().getJob(job.id()),
@@ -193,6 +232,7 @@ public final class SwitchSupervisor {
         if (fill == null) {
             // The fill copies the job's updated settings, whose start is known only once the fence is confirmed.
             boolean due = store.getProposed().findActiveCopy(job) != null
+                    && JobSwitches.hasStarted(job)
                     && job.fence().endWatermark() != null
                     && job.fence().pendingSwitch() == null
                     && !job.definition().listFillingStages().isEmpty();

@@ -7,6 +7,7 @@ import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes what a job still needs of its input and its changelogs. */
 public final class RetentionPins {
@@ -15,14 +16,18 @@ public final class RetentionPins {
 
     private RetentionPins() {}
 
-    /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. */
-    public static List<RetentionPin> computePins(Job job, long restoreWatermark) {
+    /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. An
+     * added stage pins all retained input until {@code fill} computes it. */
+    public static List<RetentionPin> computePins(Job job, @Nullable Job fill, long restoreWatermark) {
         if (job.state().hasEnded()) {
             return List.of();
         }
         String name = job.spec().name();
         long[] offsets = new long[job.definition().inputPartitionCount()];
-        job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
+        if (job.definition().listFillingStages().stream()
+                .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
+            job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
+        }
         List<RetentionPin> pins = new ArrayList<>();
         pins.add(new RetentionPin(name, job.definition().inputTopicId(), offsets, Watermarks.MIN));
         for (JobDefinition.Stage stage : job.listAllStages()) {

@@ -73,7 +73,8 @@ public final class TopologyPublisher {
                 .toList();
         List<RetentionPin> pins = new ArrayList<>();
         for (Job job : store.getCommitted().getCopiesAndFills()) {
-            pins.addAll(RetentionPins.computePins(job, restoreWatermarks.applyAsLong(job)));
+            pins.addAll(RetentionPins.computePins(
+                    job, store.getCommitted().findFill(job), restoreWatermarks.applyAsLong(job)));
         }
         LossRecords records = store.getCommitted().getLossRecords();
         Session.broadcastMessage(

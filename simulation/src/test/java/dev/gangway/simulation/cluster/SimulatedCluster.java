@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The production coordinators, log nodes and workers, each on a simulated host that has the node's id as its name. */
 public final class SimulatedCluster {
@@ -188,10 +189,15 @@ public final class SimulatedCluster {
     /** Restarts the running workers without the slow key group, if they have one. */
     public void removeSlowKeyGroup() {
         if (experiments.slowKeyGroup() != null) {
-            experiments = new Experiments(
-                    experiments.combineCounts(), experiments.maxCellSize(), null, experiments.maxRangeBytes());
-            restartWorkers();
+            setSlowKeyGroup(null);
         }
+    }
+
+    /** Restarts the running workers with that slow key group, or none. */
+    public void setSlowKeyGroup(Experiments.@Nullable SlowKeyGroup slowKeyGroup) {
+        experiments = new Experiments(
+                experiments.combineCounts(), experiments.maxCellSize(), slowKeyGroup, experiments.maxRangeBytes());
+        restartWorkers();
     }
 
     private void restartWorkers() {

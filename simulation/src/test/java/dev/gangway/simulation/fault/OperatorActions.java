@@ -38,7 +38,6 @@ public final class OperatorActions {
     private final LogNodeActions logNodeActions;
     private final Set<String> jobsWithAddedWindow = new HashSet<>();
     private final Set<String> jobsWithRemovedWindow = new HashSet<>();
-    private final Set<String> jobsEditedWithAddedWindow = new HashSet<>();
 
     /** By job name, without the added stage. */
     private final Map<String, JobSpec> editedFiles = new HashMap<>();
@@ -70,9 +69,6 @@ public final class OperatorActions {
         scheduledUpdateCount++;
         cluster.getSimulator().scheduleAction(delay, () -> {
             scheduledUpdateCount--;
-            if (jobsWithAddedWindow.contains(name)) {
-                jobsEditedWithAddedWindow.add(name);
-            }
             JobSpec file = editedFiles.compute(name, (unused, old) -> edit.apply(old));
             updateJob(file, file.parallelism());
         });
@@ -89,11 +85,6 @@ public final class OperatorActions {
     /** Whether an update has asked to remove the stage that an earlier one added. */
     public boolean hasRemovedWindow(JobSpec job) {
         return jobsWithRemovedWindow.contains(job.name());
-    }
-
-    /** Whether an update has changed the job's rules after one that added a stage. */
-    public boolean hasEditedAfterAddingWindow(JobSpec job) {
-        return jobsEditedWithAddedWindow.contains(job.name());
     }
 
     public void createTopic(String name, long retentionMs) {

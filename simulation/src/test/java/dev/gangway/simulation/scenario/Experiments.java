@@ -41,9 +41,9 @@ public record Experiments(
     }
 
     @Override
-    public IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup) {
+    public IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup, Runnable retryTask) {
         return slowKeyGroup != null && slowKeyGroup.stageId() == stageId && slowKeyGroup.keyGroup() == keyGroup
-                ? new WorkThrottle(loop, slowKeyGroup.workPerSecond())::acquireWork
-                : DEFAULT.createWorkLimiter(loop, stageId, keyGroup);
+                ? new WorkThrottle(loop, slowKeyGroup.workPerSecond(), retryTask)::acquireWork
+                : DEFAULT.createWorkLimiter(loop, stageId, keyGroup, retryTask);
     }
 }

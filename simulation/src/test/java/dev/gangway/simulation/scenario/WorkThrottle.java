@@ -9,9 +9,12 @@ final class WorkThrottle {
 
     private final EventLoop loop;
     private final long workPerSecond;
+    private final Runnable retryTask;
     private long lastGrantNs;
+    private boolean retryScheduled;
 
-    WorkThrottle(EventLoop loop, long workPerSecond) {
+    WorkThrottle(EventLoop loop, long workPerSecond, Runnable retryTask) {
+        this.retryTask = retryTask;
         this.loop = loop;
         this.workPerSecond = workPerSecond;
         lastGrantNs = loop.getNanoTime();
@@ -22,6 +25,14 @@ final class WorkThrottle {
         long elapsedNs = loop.getNanoTime() - lastGrantNs;
         int work = (int) Math.min(maxWork, elapsedNs * 1e-9 * workPerSecond);
         if (elapsedNs < MIN_INTERVAL_NS || work == 0) {
+            // An attempt at its end watermark has no further barrier that would request the work.
+            if (!retryScheduled) {
+                retryScheduled = true;
+                loop.scheduleTask(MIN_INTERVAL_NS, () -> {
+                    retryScheduled = false;
+                    retryTask.run();
+                });
+            }
             return 0;
         }
         lastGrantNs += elapsedNs;

@@ -83,7 +83,8 @@ final class DeferredKeyGroupTask implements KeyGroupTask {
                 .createWorkLimiter(
                         services.loop(),
                         replica.getId().stageId(),
-                        replica.getId().keyGroup());
+                        replica.getId().keyGroup(),
+                        context::scheduleDecoding);
         maxBufferedBytes = budget.computeKeyGroupQueueBytes();
         Deployment.Stage placement =
                 context.getDeployment().findStage(replica.getId().stageId());

@@ -26,8 +26,8 @@ public interface TaskPolicy {
         return PartitionWriter.MAX_RANGE_BYTES;
     }
 
-    /** The returned function maps the work that a deferred key group requests to the work that it may do now. */
-    default IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup) {
+    /** The returned function maps the work that a deferred key group requests to the work that it may do now. After it has returned 0, it runs {@code retryTask} later. */
+    default IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup, Runnable retryTask) {
         return IntUnaryOperator.identity();
     }
 }

@@ -1,0 +1,199 @@
+package dev.gangway.simulation;
+
+import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
+import static dev.gangway.simulation.CountingFixture.createWindow;
+import static dev.gangway.simulation.CountingFixture.findFirstRowTime;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.job.JobSpec;
+import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.simulation.scenario.Experiments;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An update drops no row of a stage that lags or is being filled, and switches all partitions at one watermark. */
+class PendingRowsTest {
+    private static final JobSpec.Window CARDS = createWindow("card", "cards");
+    private static final JobSpec.Window MERCHANTS = createWindow("merchant", "merchants");
+    private static final JobSpec.Window SHORT_CARDS = createCards(1);
+
+    private final CountingFixture fixture = new CountingFixture();
+    private final RecoveryFixture base = fixture.base;
+
+    private static JobSpec.Window createCards(int sizeSeconds) {
+        return new JobSpec.Window(
+                0,
+                "card",
+                List.of(sizeSeconds * 1_000L),
+                List.of("count_" + sizeSeconds + "s"),
+                1,
+                JobSpec.Emit.ON_EVENT,
+                "cards");
+    }
+
+    private static JobSpec createJob(JobSpec.Window... windows) {
+        return CountingFixture.createJob("job", null, JobSpec.Mode.LIVE, EARLIEST, windows);
+    }
+
+    private void startJob(JobSpec.Window... windows) {
+        fixture.submitJob(createJob(windows));
+        fixture.startTraffic();
+        base.runForSeconds(6);
+    }
+
+    private void throttleStage(int stageId, long workPerSecond) {
+        base.cluster.setSlowKeyGroup(new Experiments.SlowKeyGroup(stageId, 0, workPerSecond));
+    }
+
+    private void suspendJob() {
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+    }
+
+    private void resumeJob() {
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+    }
+
+    private void setInputRetention(long retentionMs) {
+        base.callAdmin((service, requestId) -> service.alterTopic(
+                new AdminRequest.AlterTopic(requestId, RecoveryFixture.TOPIC, retentionMs, null, null)));
+    }
+
+    private static long parseWindowEnd(String row) {
+        return findFirstRowTime(List.of(row)) + 1;
+    }
+
+    /** Each event has one row, and the rows with {@code count_4s} are right and follow all others. */
+    private void assertCardsSwitchTogether() {
+        List<String> rows = fixture.readRows("cards");
+        List<String> lastRows =
+                rows.stream().filter(row -> row.contains("count_4s")).toList();
+        assertThat(lastRows).isNotEmpty().isEqualTo(fixture.recountRows("card", findFirstRowTime(lastRows)));
+        assertThat(rows).hasSameSizeAs(fixture.recountRows("card", EARLIEST));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedStageThatLagsWritesItsRowsUpToTheSwitch(boolean isSuspended) {
+        throttleStage(1, 4);
+        startJob(CARDS, MERCHANTS);
+        long updateMs = fixture.getTimeMs();
+        assertThat(base.getJob("job").committedWatermark()).isLessThan(updateMs - 3_000);
+        if (isSuspended) {
+            suspendJob();
+        }
+        fixture.updateJob(createJob(MERCHANTS));
+        resumeJob();
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("cards"))
+                .containsAll(fixture.recountRows("card", EARLIEST).stream()
+                        .filter(row -> parseWindowEnd(row) < updateMs - 1_000)
+                        .toList());
+    }
+
+    /** The second update changes a duration, adds a stage, or does both. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void secondUpdateKeepsTheFillAfterItsInputIsDeleted(int changeMask) {
+        throttleStage(3, 10);
+        startJob(CARDS, MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(12);
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+        base.runForSeconds(2);
+        suspendJob();
+        assertThat(base.getJob("job").coverage()).isNotEmpty();
+        setInputRetention(2_000);
+        base.runForSeconds(15);
+
+        JobSpec update = (changeMask & 1) == 0
+                ? createJob(CARDS, MERCHANTS)
+                : createJob(CARDS, MERCHANTS, createWindow("card", "added"));
+        fixture.updateJob(update.replaceSource(
+                update.source().replaceTiming((changeMask & 2) == 0 ? 300 : 400, JobSpec.Mode.LIVE)));
+        base.cluster.removeSlowKeyGroup();
+        base.runForSeconds(1);
+        resumeJob();
+        base.runForSeconds(8);
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+        if ((changeMask & 1) != 0) {
+            fixture.assertRows("added", "card", findFirstRowTime(fixture.readRows("added")));
+        }
+    }
+
+    @Test
+    void updateOfASuspendedJobPinsTheInputOfItsAddedStage() {
+        startJob(SHORT_CARDS);
+        suspendJob();
+        fixture.updateJob(createJob(CARDS));
+        setInputRetention(2_000);
+        base.runForSeconds(15);
+        resumeJob();
+        fixture.stopSending("job");
+        assertCardsSwitchTogether();
+    }
+
+    @Test
+    void resizeDuringAFillSwitchesAtOneWatermarkAndStallsNoOtherStage() {
+        throttleStage(3, 20);
+        startJob(SHORT_CARDS, MERCHANTS);
+        fixture.updateJob(createJob(MERCHANTS));
+        base.runForSeconds(12);
+        fixture.updateJob(createJob(createCards(2), MERCHANTS));
+        base.runForSeconds(1);
+
+        assertThat(fixture.updateJob(createJob(CARDS, MERCHANTS)).coverage())
+                .anyMatch(limit -> limit.detail().contains("the update takes effect when"));
+        base.runForSeconds(2);
+        assertThat(base.getJob("job").copies().get(0).emittedWatermark()).isGreaterThan(fixture.getTimeMs() - 1_000);
+        base.cluster.removeSlowKeyGroup();
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+
+        assertCardsSwitchTogether();
+    }
+
+    /** Without a coordinator the job writes rows beyond its commit, in one partition, before it fails. */
+    @Test
+    void updateOfAFailedJobSwitchesAtOneWatermark() {
+        JobSpec.Window[] windows = IntStream.of(1, 4)
+                .mapToObj(seconds -> new JobSpec.Window(
+                        0,
+                        "card",
+                        List.of(seconds * 1_000L),
+                        List.of("count_" + seconds + "s"),
+                        100,
+                        JobSpec.Emit.EVERY_WINDOW,
+                        "cards"))
+                .toArray(JobSpec.Window[]::new);
+        fixture.submitJob(createJob(windows[0]));
+        IntStream.range(1, 10).forEach(card -> fixture.sendEvent(card, fixture.getTimeMs()));
+        fixture.startSending(() -> fixture.sendEvent(0, fixture.getTimeMs()));
+        base.runForSeconds(2);
+        base.cluster.getCoordinators().forEach(SimulatedHost::pauseProcess);
+        base.simulator.runFor(Duration.ofMillis(700));
+        base.cluster.setMemoryLimit(1);
+        base.cluster.getCoordinators().forEach(SimulatedHost::resumeProcess);
+        fixture.waitForJob("job", status -> status.state() == JobState.FAILED);
+
+        fixture.updateJob(createJob(windows[1]));
+        base.runForSeconds(1);
+        base.cluster.raiseMemoryLimit();
+        base.runForSeconds(1);
+        resumeJob();
+        fixture.stopSending("job");
+
+        List<String> rows = fixture.readRows("cards");
+        long switchMs = findFirstRowTime(
+                rows.stream().filter(row -> row.contains("count_4s")).toList());
+        assertThat(rows).noneMatch(row -> row.contains("count_1s") && parseWindowEnd(row) > switchMs);
+    }
+}
