@@ -196,4 +196,20 @@ class PendingRowsTest {
                 rows.stream().filter(row -> row.contains("count_4s")).toList());
         assertThat(rows).noneMatch(row -> row.contains("count_1s") && parseWindowEnd(row) > switchMs);
     }
+
+    @Test
+    void backfillDoesNotContinueWhileItsInputIsBeingFilled() {
+        startJob(CARDS, MERCHANTS);
+        JobSpec reader = ChainedJobsTest.createReader("cards", "window_end", "card");
+        fixture.submitJob(reader.replaceSource(
+                reader.source().replaceTiming(reader.source().maxOutOfOrdernessMs(), JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("reader", status -> status.state() == JobState.FINISHED);
+        fixture.updateJob(createJob(MERCHANTS));
+        suspendJob();
+        fixture.updateJob(createJob(CARDS, MERCHANTS));
+
+        assertThat(base.readRefusal(
+                        (service, requestId) -> service.updateJob(new AdminRequest.UpdateJob(requestId, reader))))
+                .contains("still computing cards");
+    }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.admin.AdminRequest;
+import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.TopicSchema;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
@@ -139,5 +140,40 @@ class SchemaChangeTest {
                             .schema())
                     .contains("terminal");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void continuedBackfillReadsTheFieldsThatItsTopicHasGained(boolean fileHasField) {
+        declareSchema(SCHEMA);
+        sendEvent(0, false);
+        sendEvent(1, true);
+        base.runForSeconds(1);
+        finishBackfill();
+        declareSchema(EXTENDED);
+        fixture.updateJob(createJob(fileHasField ? EXTENDED : SCHEMA));
+        sendEvent(2, true);
+        fixture.stopSending("job");
+
+        assertThat(readFirstFields("job-unique")).containsExactlyInAnyOrder(0L, 2L);
+        assertThat(fixture.readRows("job-exceptions")).hasSize(1);
+        assertThat(base.callAdmin((service, requestId) -> service.getTopicSchema("job-unique"))
+                        .schema())
+                .contains("terminal");
+    }
+
+    @Test
+    void backfillDoesNotContinueOnATopicWithAnIncompatibleSchema() {
+        finishBackfill();
+        declareSchema(SWAPPED);
+        assertThat(base.readRefusal((service, requestId) ->
+                        service.updateJob(new AdminRequest.UpdateJob(requestId, createJob(SCHEMA)))))
+                .contains("job job cannot read");
+    }
+
+    private void finishBackfill() {
+        JobSpec live = createJob(SCHEMA);
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
     }
 }

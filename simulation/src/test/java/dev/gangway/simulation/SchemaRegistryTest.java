@@ -297,4 +297,16 @@ class SchemaRegistryTest {
                         createJob(VERSION_2.replace("\"card\",\"type\":\"long\"", "\"card\",\"type\":\"string\""))))))
                 .contains("the type of field card cannot be updated");
     }
+
+    @Test
+    void newRegistryUrlAppliesToTheTopicsOfTheJob() {
+        submitJob();
+        fixture.updateJob(createJob(VERSION_1, CountingFixture.createWindow("card", "cards"))
+                .replaceRegistry(new SchemaRegistry("http://moved")));
+
+        assertThat(List.of(RecoveryFixture.TOPIC, "job-unique", "cards"))
+                .map(topic -> base.callAdmin((service, requestId) -> service.getTopicSchema(topic))
+                        .registryUrl())
+                .containsOnly("http://moved");
+    }
 }

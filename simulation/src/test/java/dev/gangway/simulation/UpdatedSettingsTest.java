@@ -274,4 +274,67 @@ class UpdatedSettingsTest {
                 .asString()
                 .contains("malformed");
     }
+
+    private void finishBackfill(JobSpec live) {
+        fixture.submitJob(live.replaceSource(live.source().replaceTiming(300, JobSpec.Mode.BACKFILL)));
+        fixture.waitForJob("job", status -> status.state() == JobState.FINISHED);
+    }
+
+    /** The backfill's rows end 20 s after its last event, which is much longer than the retention. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void continuedBackfillEmitsEachNewEventOnce(int delaySeconds) {
+        JobSpec live = createJob(
+                3_000,
+                300,
+                new JobSpec.Window(
+                        0, "card", List.of(20_000L), List.of("count_20s"), 1_000, JobSpec.Emit.EVERY_WINDOW, "cards"));
+        CountingFixture.Event backfilled = fixture.sendEvent(1, fixture.getTimeMs());
+        base.runForSeconds(1);
+        finishBackfill(live);
+        fixture.sendCopy(backfilled);
+        fixture.startTraffic();
+        base.runForSeconds(delaySeconds);
+        fixture.updateJob(live);
+        base.runForSeconds(5);
+        restartWorkers();
+        base.runForSeconds(20);
+        fixture.stopSending("job");
+
+        assertThat(fixture.readRows("job-unique"))
+                .doesNotHaveDuplicates()
+                .hasSameSizeAs(fixture.recountRows("card", EARLIEST));
+    }
+
+    @Test
+    void stageThatIsAddedToAContinuedBackfillCountsItsUnorderedInput() {
+        long nowMs = fixture.getTimeMs();
+        IntStream.range(0, 200).forEach(index -> fixture.sendEvent(index % 3, nowMs - index * 37 % 200 * 10L));
+        base.simulator.runFor(Duration.ofMillis(200));
+        finishBackfill(createJob(30_000, 300, CARDS));
+        fixture.startTraffic();
+        fixture.updateJob(createJob(30_000, 300, CARDS));
+        base.runForSeconds(1);
+        long updateMs = fixture.getTimeMs();
+        fixture.updateJob(createJob(30_000, 300, CARDS, CountingFixture.createWindow("merchant", "merchants")));
+        base.runForSeconds(6);
+        fixture.stopSending("job");
+
+        long firstRowMs = CountingFixture.findFirstRowTime(fixture.readRows("merchants"));
+        assertThat(firstRowMs).isLessThanOrEqualTo(updateMs);
+        fixture.assertRows("merchants", "merchant", firstRowMs);
+    }
+
+    @Test
+    void undoneIncreaseOfOutOfOrdernessEndsAtOnce() {
+        fixture.submitJob(createJob(9_000, 300, CARDS));
+        fixture.startTraffic();
+        base.runForSeconds(2);
+        fixture.updateJob(createJob(9_000, 3_600_000, CARDS));
+        base.runForSeconds(3);
+        fixture.updateJob(createJob(9_000, 300, CARDS));
+        fixture.stopSending("job");
+
+        fixture.assertRows("cards", "card", EARLIEST);
+    }
 }

@@ -18,6 +18,8 @@ import dev.gangway.protocol.job.JobSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,6 +39,12 @@ public final class JobCommand {
 
         JobSpec parseSpec() throws JobFileException {
             return JobFileParser.parseJobFile(path);
+        }
+
+        AdminRequest.UpdateJob createUpdateRequest() throws JobFileException {
+            Map<String, Integer> linesByPath = new TreeMap<>();
+            JobSpec spec = JobFileParser.parseJobFile(path, linesByPath);
+            return new AdminRequest.UpdateJob(createRequestId(), spec, List.copyOf(linesByPath.keySet()));
         }
     }
 
@@ -98,7 +106,7 @@ public final class JobCommand {
                     boolean dryRun,
             @Mixin Output output)
             throws IOException, JobFileException {
-        var request = new AdminRequest.UpdateJob(createRequestId(), file.parseSpec());
+        var request = file.createUpdateRequest();
         AdminClient client = target.createClient();
         UpdatePlan plan = client.planUpdate(request);
         if (dryRun) {

@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
@@ -24,6 +22,7 @@ import dev.gangway.coordinator.scheduling.WorkerPool;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.admin.TopicSchema;
@@ -33,7 +32,6 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.InvalidJobException;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpecValidator;
-import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -97,11 +95,12 @@ final class JobOperations {
                 new Change.PutSubmission(new Submission(jobId, request, input != null && input.schema() == null)));
     }
 
-    void updateJob(Transaction transaction, JobSpec update) {
+    void updateJob(Transaction transaction, AdminRequest.UpdateJob request) {
+        JobSpec update = request.spec();
         Metadata metadata = transaction.getMetadata();
         if (LiveContinuation.isRequested(requireJob(metadata, update.name()), update)) {
             LiveContinuation.reopenJob(
-                    transaction, requireJob(metadata, update.name()), update, clock.getWallClockMs());
+                    transaction, requireJob(metadata, update.name()), request, clock.getWallClockMs());
             resumeJob(transaction, update.name());
             return;
         }
@@ -111,7 +110,7 @@ final class JobOperations {
             throw new AdminException(
                     Kind.INVALID, "source.mode cannot be updated, except to live in a backfill that is FINISHED");
         }
-        JobSpec spec = JobUpdates.mergeUpdate(job.definition(), update);
+        JobSpec spec = JobUpdates.mergeUpdate(job.definition(), request);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
         JobSpec.Source merged = JobSchemas.mergeSchema(input, job, update);
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
@@ -119,14 +118,7 @@ final class JobOperations {
             spec = spec.replaceDecoding(
                     merged.decoding().replaceUpdates(merged.decoding().updates().addChanges(job.spec(), spec)));
         }
-        SchemaRegistry registry = spec.source().decoding().registry();
-        if (registry != null) {
-            // The registry has moved, with its ids.
-            spec = spec.replaceRegistry(new SchemaRegistry(
-                    requireNonNull(update.source().decoding().findRegistryUrl()),
-                    registry.writerSchemas(),
-                    registry.outputIdsByStageId()));
-        }
+        spec = JobSchemas.moveRegistry(transaction, job, spec, update);
         validateSpec(spec);
         applyUpdate(transaction, job, spec);
         TopicOperations.applyOutputRetentions(transaction, update);
@@ -139,7 +131,8 @@ final class JobOperations {
                 && AvroSchemas.isExtension(AvroSchemas.parseSchema(topicSchema), AvroSchemas.parseSchema(jobSchema))) {
             // 'topic produce' and 'topic consume' need the appended fields too.
             TopicSchema extended = OutputSchemas.getInputSchema(spec);
-            transaction.addChange(new Change.PutTopic(input.replaceSchema(extended)));
+            transaction.addChange(
+                    new Change.PutTopic(metadata.getTopic(input.info().id()).replaceSchema(extended)));
             adoptTopicSchema(transaction, input.info().name(), extended);
         }
     }

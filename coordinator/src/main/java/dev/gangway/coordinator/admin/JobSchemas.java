@@ -2,8 +2,10 @@ package dev.gangway.coordinator.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Topic;
+import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminException;
@@ -13,6 +15,7 @@ import dev.gangway.protocol.job.AvroSchemas;
 import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
+import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -126,6 +129,29 @@ final class JobSchemas {
                     Kind.INVALID, "source.schema cannot be updated, except by appending fields that have a default");
         }
         return extendSchema(job, requested);
+    }
+
+    /**
+     * Returns {@code spec} with the registry URL of {@code update}. The registry has moved with its ids, so those topics of
+     * {@code job} that name the former URL get the new one.
+     */
+    static JobSpec moveRegistry(Transaction transaction, Job job, JobSpec spec, JobSpec update) {
+        SchemaRegistry registry = spec.source().decoding().registry();
+        String url = update.source().decoding().findRegistryUrl();
+        if (registry == null || url == null || url.equals(registry.url())) {
+            return spec;
+        }
+        for (Topic topic : List.copyOf(transaction.getMetadata().getTopics())) {
+            TopicSchema schema = topic.schema();
+            if ((topic.jobId() == job.id()
+                            || topic.info().id() == job.definition().inputTopicId())
+                    && schema != null
+                    && registry.url().equals(schema.registryUrl())) {
+                transaction.addChange(new Change.PutTopic(
+                        topic.replaceSchema(new TopicSchema(schema.format(), schema.schema(), url))));
+            }
+        }
+        return spec.replaceRegistry(new SchemaRegistry(url, registry.writerSchemas(), registry.outputIdsByStageId()));
     }
 
     /** With a registry, fields may be added, removed and reordered. The job's state and rows depend on their types. */

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.admin;
 import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +18,13 @@ final class JobUpdates {
     private JobUpdates() {}
 
     /** Returns {@code update} with the job's source, key group count and stage ids, or refuses it by field name. */
-    static JobSpec mergeUpdate(JobDefinition job, JobSpec update) {
+    static JobSpec mergeUpdate(JobDefinition job, AdminRequest.UpdateJob request) {
+        JobSpec update = request.spec();
+        List<String> explicitFields = request.explicitFields();
         JobSpec old = job.spec();
         // A file that names no max_parallelism has a default that follows its parallelism.
-        if (update.maxParallelism() != JobSpec.computeDefaultMaxParallelism(update.parallelism())) {
+        if (explicitFields.contains("max_parallelism")
+                || update.maxParallelism() != JobSpec.computeDefaultMaxParallelism(update.parallelism())) {
             requireEqual("max_parallelism", old, update, JobSpec::maxParallelism);
         }
         if (update.parallelism() > old.maxParallelism()) {
@@ -29,7 +33,7 @@ final class JobUpdates {
                     "parallelism=" + update.parallelism() + " exceeds the job's max_parallelism="
                             + old.maxParallelism());
         }
-        requireEqualSource(old.source(), update.source());
+        requireEqualSource(old.source(), update.source(), explicitFields);
         requireEqual("deduplicate", old, update, spec -> spec.deduplicate() == null);
         if (old.deduplicate() != null && update.deduplicate() != null) {
             requireEqualDeduplicate(old.deduplicate(), update.deduplicate());
@@ -42,7 +46,7 @@ final class JobUpdates {
                 old.maxParallelism(),
                 old.source()
                         .replaceTiming(
-                                mergeOutOfOrderness(old.source(), update.source()),
+                                mergeOutOfOrderness(old.source(), update.source(), explicitFields),
                                 update.source().mode()),
                 update.deduplicate(),
                 mergeWindows(job, update.windows()),
@@ -52,14 +56,15 @@ final class JobUpdates {
     }
 
     /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
-    private static long mergeOutOfOrderness(JobSpec.Source old, JobSpec.Source update) {
-        boolean unchanged = old.decoding().legacyRules()
+    private static long mergeOutOfOrderness(JobSpec.Source old, JobSpec.Source update, List<String> explicitFields) {
+        boolean unchanged = !explicitFields.contains("source.max_out_of_orderness")
+                && old.decoding().legacyRules()
                 && old.maxOutOfOrdernessMs() == FORMER_MAX_OUT_OF_ORDERNESS_MS
                 && update.maxOutOfOrdernessMs() == JobSpec.Source.DEFAULT_MAX_OUT_OF_ORDERNESS_MS;
         return (unchanged ? old : update).maxOutOfOrdernessMs();
     }
 
-    private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update) {
+    private static void requireEqualSource(JobSpec.Source old, JobSpec.Source update, List<String> explicitFields) {
         requireEqual("source.topic", old, update, JobSpec.Source::topic);
         requireEqual("source.format", old, update, JobSpec.Source::format);
 
@@ -74,12 +79,12 @@ final class JobUpdates {
         requireEqual("source.producer_timeout", old, update, JobSpec.Source::producerTimeoutMs);
         requireEqual("source.retry_timeout", old, update, JobSpec.Source::retryTimeoutMs);
         requireEqual("source.reconnect_timeout", old, update, JobSpec.Source::reconnectTimeoutMs);
-        requireEqualOrDefault(
-                "source.failover_timeout",
-                old.failoverTimeoutMs(),
-                update.failoverTimeoutMs(),
-                FORMER_FAILOVER_TIMEOUT_MS,
-                JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS);
+        // A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another.
+        if (explicitFields.contains("source.failover_timeout")
+                || old.failoverTimeoutMs() != FORMER_FAILOVER_TIMEOUT_MS
+                || update.failoverTimeoutMs() != JobSpec.Source.DEFAULT_FAILOVER_TIMEOUT_MS) {
+            requireEqual("source.failover_timeout", old, update, JobSpec.Source::failoverTimeoutMs);
+        }
 
         requireEqual("source.start_from", old, update, JobSpec.Source::startFromMs);
     }
@@ -130,14 +135,6 @@ final class JobUpdates {
         requireEqual(prefix + "slide", old, update, JobSpec.Window::slideMs);
         requireEqual(prefix + "emit", old, update, JobSpec.Window::emit);
         requireEqual(prefix + "where, aggregates, having or include", old, update, JobSpec.Window::rules);
-    }
-
-    /** A job of release 0.2.0 keeps that release's default, although its unchanged file now yields another. */
-    private static void requireEqualOrDefault(
-            String field, long oldMs, long updateMs, long formerDefaultMs, long defaultMs) {
-        if (oldMs != formerDefaultMs || updateMs != defaultMs) {
-            requireEqual(field, oldMs, updateMs, value -> value);
-        }
     }
 
     private static <T> void requireEqual(String field, T old, T update, Function<T, Object> accessor) {

@@ -112,7 +112,7 @@ public final class LeaderAdminService implements AdminService {
         return requests.executeRequest(
                 AdminEndpoint.UPDATE_JOB,
                 request,
-                transaction -> jobOperations.updateJob(transaction, request.spec()),
+                transaction -> jobOperations.updateJob(transaction, request),
                 () -> findUpdatedJob(request.spec().name()));
     }
 
@@ -121,7 +121,7 @@ public final class LeaderAdminService implements AdminService {
         JobOperations.validateSpec(request.spec());
         dataLossOperations.requireCurrentMetadata();
         Job job = JobOperations.requireJob(store.getProposed(), request.spec().name());
-        Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request.spec()));
+        Transaction trial = requests.buildTrial(transaction -> jobOperations.updateJob(transaction, request));
         return CompletableFuture.completedFuture(new UpdatePlan(
                 job.spec().name(), UpdateChanges.listChanges(store.getProposed(), trial.getMetadata(), job.id())));
     }

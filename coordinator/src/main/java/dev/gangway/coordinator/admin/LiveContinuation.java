@@ -10,7 +10,9 @@ import dev.gangway.coordinator.shard.ShardPlacer;
 import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
+import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
+import dev.gangway.protocol.admin.OutputSchemas;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.Decoding;
@@ -35,19 +37,32 @@ final class LiveContinuation {
     }
 
     /** Leaves the job suspended. A refusal is an {@link AdminException}. */
-    static void reopenJob(Transaction transaction, Job job, JobSpec update, long timeMs) {
+    static void reopenJob(Transaction transaction, Job job, AdminRequest.UpdateJob request, long timeMs) {
+        JobSpec update = request.spec();
         JobDefinition old = job.definition();
-        JobSpec merged = JobUpdates.mergeUpdate(old, update);
+        JobSpec merged = JobUpdates.mergeUpdate(old, request);
         requireContinuable(transaction.getMetadata(), job, merged);
         Topic input = transaction.getMetadata().getTopic(old.inputTopicId());
+        ChainedJobs.requireReadable(transaction.getMetadata(), input);
+        // A change of the topic's schema leaves out backfills.
+        if (input.schema() != null) {
+            merged = merged.replaceSource(JobSchemas.adoptTopicSchema(replaceSpec(job, merged), input.schema()));
+        }
         require(
                 Objects.equals(
-                                JobSchemas.mergeSchema(input, job, update).schema(),
-                                old.spec().source().schema())
+                                JobSchemas.mergeSchema(input, replaceSpec(job, merged), update)
+                                        .schema(),
+                                merged.source().schema())
                         && merged.replicas().equals(old.spec().replicas())
                         && merged.windows().equals(old.spec().windows())
                         && Objects.equals(merged.deduplicate(), old.spec().deduplicate()),
                 "change its schema, replicas and stages in a later update");
+        merged = JobSchemas.moveRegistry(transaction, job, merged, update);
+        JobDefinition.Stage ids = old.findStage(JobSpec.DEDUPLICATE_STAGE_ID);
+        if (ids != null && ids.outputTopicId() != Deployment.NO_TOPIC) {
+            Topic unique = transaction.getMetadata().getTopic(ids.outputTopicId());
+            transaction.addChange(new Change.PutTopic(unique.replaceSchema(OutputSchemas.getInputSchema(merged))));
+        }
         Decoding decoding = merged.source().decoding();
         JobSpec spec = merged.replaceDecoding(decoding.replaceUpdates(
                 new UpdateHistory(List.of(), decoding.updates().retentions(), UpdateHistory.PENDING, timeMs)));
@@ -89,6 +104,10 @@ final class LiveContinuation {
                 timeMs));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);
+    }
+
+    private static Job replaceSpec(Job job, JobSpec spec) {
+        return job.replaceDefinition(job.definition().replaceStages(spec, stage -> stage));
     }
 
     private static void requireContinuable(Metadata metadata, Job job, JobSpec spec) {

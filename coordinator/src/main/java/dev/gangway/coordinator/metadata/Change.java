@@ -132,6 +132,14 @@ public sealed interface Change {
         }
     }
 
+    /** Gives a new fill the backfill's end offsets and the input losses that its parent's checkpoints have. */
+    record InheritCheckpoints(long fillId, long parentCopyId) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            metadata.putJob(metadata.getJob(fillId).inheritCheckpoints(metadata.getJob(parentCopyId)));
+        }
+    }
+
     record RecordDataLoss(DataLossReport report) implements Change {
         @Override
         public void applyTo(Metadata metadata) {

@@ -237,7 +237,7 @@ public record Job(
                 .removeUnusedPositions();
     }
 
-    Job replaceDefinition(JobDefinition newDefinition) {
+    public Job replaceDefinition(JobDefinition newDefinition) {
         return new Job(id, firstCopyId, submittedAtMs, newDefinition, attempt, progress, history, fence)
                 .removeUnusedPositions();
     }
@@ -322,6 +322,10 @@ public record Job(
 
     Job withoutCheckpoints() {
         return replaceCheckpoints(List.of());
+    }
+
+    Job inheritCheckpoints(Job parent) {
+        return replaceCheckpoints(parent.committed().checkpoints()).discardCommit();
     }
 
     Job rewindInput(Map<Integer, InputLoss> losses) {

@@ -71,6 +71,7 @@ public final class Fills {
                 List.of(),
                 false);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
+        transaction.addChange(new Change.InheritCheckpoints(fillId, parent.id()));
     }
 
     /** Does nothing if the job has no fill. */
@@ -144,10 +145,7 @@ public final class Fills {
 
     /** Starts the stages with the first windows that the retained input covers completely. */
     static void startStages(Transaction transaction, Job parent, Job fill, long timeMs) {
-        // A fill does not know the offsets at which a backfill ended, so it treats that input as deleted.
-        long deletedThroughMs = Math.max(
-                fill.progress().inputDeletedThroughMs(),
-                fill.spec().source().decoding().updates().backfillEndMs());
+        long deletedThroughMs = fill.progress().inputDeletedThroughMs();
         long completeFromMs = deletedThroughMs == Watermarks.MIN
                 ? Watermarks.MIN
                 : deletedThroughMs

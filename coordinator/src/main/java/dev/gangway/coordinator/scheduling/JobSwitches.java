@@ -7,6 +7,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.List;
 import java.util.Set;
@@ -117,20 +118,43 @@ public final class JobSwitches {
 
     /** Fixes the times from which the updated settings apply. No row at or after {@code watermark} is written. */
     static void completeHistory(Transaction transaction, long jobId, long watermark, long timeMs) {
-        JobDefinition old = transaction.getMetadata().getJob(jobId).definition();
+        Job job = transaction.getMetadata().getJob(jobId);
+        JobDefinition old = job.definition();
         Decoding decoding = old.spec().source().decoding();
         JobDefinition definition = old.replaceStages(
                 old.spec().replaceDecoding(decoding.completeSwitch(watermark, timeMs)), stage -> stage);
         if (decoding.updates().awaitsLiveStart()) {
-            definition = definition.restartAt(
-                    Math.max(watermark, old.startMs()),
-                    old.stages().stream()
-                            .collect(Collectors.toMap(
-                                    JobDefinition.Stage::stageId, JobDefinition.Stage::changelogTopicId)));
+            definition = definition
+                    .replaceStages(suspendExpiry(definition.spec(), watermark, job.submittedAtMs()), stage -> stage)
+                    .restartAt(
+                            Math.max(watermark, old.startMs()),
+                            old.stages().stream()
+                                    .collect(Collectors.toMap(
+                                            JobDefinition.Stage::stageId, JobDefinition.Stage::changelogTopicId)));
         }
         if (!definition.equals(old)) {
             transaction.addChange(new Change.DefineJob(jobId, definition, timeMs));
         }
         Fills.updateFill(transaction, transaction.getMetadata().getJob(jobId), timeMs);
+    }
+
+    /**
+     * The rows of a backfill end up to one window after its last event. New events follow that event or the backfill's
+     * submission, so nothing expires between the earlier of these and {@code liveFromMs}.
+     */
+    private static JobSpec suspendExpiry(JobSpec spec, long liveFromMs, long submittedAtMs) {
+        JobSpec.Deduplicate deduplicate = spec.deduplicate();
+        if (deduplicate == null || liveFromMs == Watermarks.MIN) {
+            return spec;
+        }
+        long fromMs = submittedAtMs;
+        for (JobSpec.Window window : spec.windows()) {
+            long leadMs = window.emit() == JobSpec.Emit.ON_EVENT ? window.slideMs() : window.findLargestSizeMs();
+            // The last event is within one slide after liveFromMs - leadMs.
+            fromMs = Math.min(fromMs, liveFromMs - leadMs + Math.min(window.slideMs(), deduplicate.retentionMs() / 2));
+        }
+        Decoding decoding = spec.source().decoding();
+        return spec.replaceDecoding(
+                decoding.replaceUpdates(decoding.updates().suspendExpiry(deduplicate.retentionMs(), fromMs)));
     }
 }

@@ -2,6 +2,7 @@ package dev.gangway.protocol.admin;
 
 import dev.gangway.protocol.job.JobSpec;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of {@link AdminService} that change the cluster. */
@@ -12,7 +13,22 @@ public sealed interface AdminRequest {
     record SubmitJob(String requestId, JobSpec spec) implements AdminRequest {}
 
     /** The coordinator matches the windows of {@code spec} to the existing stages by output topic. */
-    record UpdateJob(String requestId, JobSpec spec) implements AdminRequest {}
+    /**
+     * Changes a job.
+     *
+     * @param explicitFields the paths of the fields that the job file states, such as {@code source.max_out_of_orderness}.
+     *     For any other field, today's default does not replace the default that the job was submitted with
+     */
+    record UpdateJob(String requestId, JobSpec spec, List<String> explicitFields) implements AdminRequest {
+        public UpdateJob {
+            // A request may omit the field.
+            explicitFields = Objects.requireNonNullElse(explicitFields, List.of());
+        }
+
+        public UpdateJob(String requestId, JobSpec spec) {
+            this(requestId, spec, List.of());
+        }
+    }
 
     record ChangeJob(String requestId, String name) implements AdminRequest {}
 

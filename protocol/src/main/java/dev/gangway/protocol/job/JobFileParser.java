@@ -35,7 +35,11 @@ public final class JobFileParser {
     private JobFileParser() {}
 
     public static JobSpec parseJobFile(Path file) throws JobFileException {
-        Map<String, Integer> linesByPath = new HashMap<>();
+        return parseJobFile(file, new HashMap<>());
+    }
+
+    /** {@code linesByPath} receives the line of each field that the file states. */
+    public static JobSpec parseJobFile(Path file, Map<String, Integer> linesByPath) throws JobFileException {
         YamlField root = new YamlField(readYaml(file), linesByPath);
         try {
             JobSpec job = readJob(root, file);

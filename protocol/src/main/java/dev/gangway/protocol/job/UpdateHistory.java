@@ -57,11 +57,33 @@ public record UpdateHistory(
      */
     UpdateHistory completeSwitch(long watermark, long timeMs) {
         return new UpdateHistory(
-                endPendingValue(
-                        outOfOrderness, durationMs -> Math.max(watermark + durationMs, timeMs + CLOCK_MARGIN_MS)),
+                endPendingValue(outOfOrderness, durationMs -> findOutOfOrdernessEnd(durationMs, watermark, timeMs)),
                 endPendingValue(retentions, durationMs -> watermark),
                 awaitsLiveStart() ? Long.valueOf(watermark) : liveFromMs,
                 backfillEndMs);
+    }
+
+    /** The first clock at which the former values reach {@code watermark}. After an increase, they have reached it already. */
+    private long findOutOfOrdernessEnd(long durationMs, long watermark, long timeMs) {
+        long minEndMs = timeMs + CLOCK_MARGIN_MS;
+        return new UpdatedDuration(durationMs, outOfOrderness).subtractFrom(minEndMs) >= watermark
+                ? minEndMs
+                : Math.max(minEndMs, watermark + durationMs);
+    }
+
+    /**
+     * A continued backfill's watermark starts at {@code liveFromMs}, which may be ahead of its events. This keeps the ids and
+     * the expiry limit of {@code fromMs} until the watermark has passed {@code liveFromMs}.
+     */
+    public UpdateHistory suspendExpiry(long retentionMs, long fromMs) {
+        long startMs = retentions.stream().mapToLong(FormerValue::untilMs).reduce(fromMs, Math::max);
+        if (liveFromMs == null || startMs >= liveFromMs) {
+            return this;
+        }
+        List<FormerValue> values = new ArrayList<>(retentions);
+        values.add(new FormerValue(retentionMs, startMs));
+        values.add(new FormerValue(retentionMs + liveFromMs - startMs, liveFromMs + 1));
+        return new UpdateHistory(outOfOrderness, List.copyOf(values), liveFromMs, backfillEndMs);
     }
 
     public boolean awaitsLiveStart() {
