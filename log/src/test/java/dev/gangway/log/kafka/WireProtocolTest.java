@@ -396,6 +396,31 @@ class WireProtocolTest {
     }
 
     @Test
+    void firstFetchAfterTheLossOfAnotherNodeMakesTheClientRefreshItsMetadata() {
+        RawClient client = connectClient();
+        assertThat(fetchErrors(client)).isEmpty();
+        cluster.addNode("other", new Address("other", 9092), clientEnvironment.loop());
+        assertThat(fetchErrors(client)).isEmpty();
+
+        cluster.setAlive(1, false);
+
+        assertThat(fetchErrors(client)).containsExactly(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(fetchErrors(client)).isEmpty();
+        assertThat(fetchErrors(connectClient())).isEmpty();
+    }
+
+    private List<Errors> fetchErrors(RawClient client) {
+        return sendAndReceive(client, createFetch().setMaxWaitMs(0), 11, FetchResponseData.class)
+                .responses()
+                .get(0)
+                .partitions()
+                .stream()
+                .map(partition -> Errors.forCode(partition.errorCode()))
+                .filter(error -> error != Errors.NONE)
+                .toList();
+    }
+
+    @Test
     void largeMetadataResponsesCountAgainstTheResponseBudget() {
         for (int index = 0; index < 40; index++) {
             cluster.addTopic("large-" + index, TopicKind.INPUT, 4096, 1000);

@@ -107,6 +107,11 @@ final class PendingFetch {
         this.answerListener = answerListener;
         maxResponseBytes = Math.max(1, Math.min(request.getBody().maxBytes(), MAX_RESPONSE_BYTES));
         request.getBody().topics().forEach(this::addTopic);
+        if (!partitions.isEmpty() && request.detectLostNode(view.getLiveNodes())) {
+            // Only an error makes librdkafka refresh its metadata. It would otherwise wait for a silent node until its
+            // session in a consumer group has expired.
+            setError(partitions.remove(0).result, Errors.NOT_LEADER_OR_FOLLOWER);
+        }
     }
 
     ClusterView getView() {

@@ -1,5 +1,6 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Connection;
 import dev.gangway.runtime.ConnectionBudget;
 import dev.gangway.runtime.Environment;
@@ -8,6 +9,7 @@ import dev.gangway.runtime.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,6 +47,7 @@ final class KafkaConnection implements Connection.Listener {
     private final CloseListener closeListener;
     private final ArrayDeque<ByteBuf> waitingFrames = new ArrayDeque<>();
     private final ArrayDeque<KafkaRequest<?>> runningRequests = new ArrayDeque<>();
+    private List<LogNodeInfo> liveNodes = List.of();
     private long waitingBytes;
     private long runningBytes;
     private long confirmedOpenNs;
@@ -122,6 +125,13 @@ final class KafkaConnection implements Connection.Listener {
 
     private boolean canRead() {
         return waitingBytes < MAX_WAITING_BYTES && waitingFrames.size() < MAX_WAITING_REQUESTS;
+    }
+
+    /** See {@link KafkaRequest#detectLostNode}. */
+    boolean detectLostNode(List<LogNodeInfo> currentLiveNodes) {
+        boolean lost = !liveNodes.equals(currentLiveNodes) && !currentLiveNodes.containsAll(liveNodes);
+        liveNodes = currentLiveNodes;
+        return lost;
     }
 
     long getId() {

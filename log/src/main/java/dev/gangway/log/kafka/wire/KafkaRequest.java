@@ -1,8 +1,10 @@
 package dev.gangway.log.kafka.wire;
 
+import dev.gangway.protocol.cluster.LogNodeInfo;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -71,6 +73,11 @@ public final class KafkaRequest<T extends ApiMessage> {
      */
     public void confirmClientWaits(long sinceNs, Consumer<Boolean> callback) {
         connection.confirmOpen(sinceNs, callback);
+    }
+
+    /** Whether {@code liveNodes} lacks a node that it had at the previous call for this connection. */
+    public boolean detectLostNode(List<LogNodeInfo> liveNodes) {
+        return connection.detectLostNode(liveNodes);
     }
 
     public boolean expectsResponse() {
