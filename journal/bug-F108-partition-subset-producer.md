@@ -4,13 +4,13 @@
 
 **Cause.** Only batches of a producer that covers all partitions of its shard earned steadiness. That keeps sticky partitioners from stalling the watermark each time they move on. The log saw the producer fall silent, so this was our bug.
 
-**Fix.** A sticky partitioner leaves after `batch.size` bytes, however long that takes. So the leader now sets the same flag once a producer has written 64 KiB to a partition without a gap of 200 ms.
+**Fix.** A sticky partitioner fills one partition at a time, and leaves after at most twice `batch.size` bytes. So the leader now sets the same flag once a producer alternates between partitions, or has written 2 MiB to one.
 The flag is stored with the batch and the readers' rules are unchanged, so stored input replays as before.
 
 A time instead of bytes was rejected: a sticky producer of 20 events/s stays for 18 s. Ending the hold when the producer continues elsewhere was rejected too: it usually continues in another shard.
 
-**Cost.** A sticky producer with a `batch.size` above 64 KiB that stays for over a second looks dedicated, and delays results by `producer_timeout` when it moves on. The leader raises the threshold once it has seen that producer return to a partition that it had left.
+**Limit.** A producer with one partition in a shard is not protected during its first 2 MiB. A threshold of 64 KiB [stalled jobs](bug-sticky-producer-stalls.md).
 
 **Not traced.** The tester's runs also had seconds of input delay in their first 10 s.
 
-**Tests.** `ProducerMonitorTest.flagsProducerThatStaysOnOnePartitionButNotAStickyOne` and `learnsTheLargerBatchSizeOfAStickyProducer`.
+**Tests.** `ProducerMonitorTest.flagsProducerThatStaysOnOnePartition` and `flagsProducerThatAlternatesBetweenSomePartitions`.

@@ -4,7 +4,7 @@
 
 **Cause.** One agreeing peer confirmed the log's clock, whatever the number of nodes. The two published their time, and each correct node that started afterwards took it over.
 
-**Fix.** `MedianClock` confirms a time only when most log nodes of the topology agree with it, or all that are alive or have data. Only a confirmed clock is published, and only once a shard exists.
+**Fix.** `MedianClock` confirms a time only when most log nodes of the topology agree with it, or [most of those that answer](bug-slow-clock-outvotes-majority.md) once all that are alive or have data do. Only a confirmed clock is published, and only once a shard exists.
 Until then no shard serves. A node with a confirmed clock ignores the votes of peers that have none, since they are about to take over its own.
 
 A majority of the topology alone was rejected: dead nodes stay in it until they are removed, and could keep a cluster from starting.

@@ -160,6 +160,37 @@ class ClockStepTest {
     }
 
     @Test
+    void correctionOfTheEarlierClockDeletesNothingThatWasAppendedUnderIt() {
+        LogCluster cluster = startTwoNodesThatDisagree(STEP.negated());
+        assertThat(produceBatch(cluster, STEP.multipliedBy(-2)).status()).isEqualTo(Status.NOT_LEADER);
+        assertThat(produceBatch(cluster, STEP.negated()).status()).isEqualTo(Status.OK);
+
+        cluster.getHost("log0").killProcess();
+        restartNode(cluster, "log0", Duration.ZERO);
+        cluster.runForMs(5_000);
+        cluster.getCoordinator().appointLeader(1, "log1");
+        cluster.runForMs(20_000);
+
+        assertThat(cluster.readValues(INPUT_TOPIC, 1)).hasSize(1);
+    }
+
+    @Test
+    void deadNodeWithoutDataDoesNotLetOneClockOutvoteTwo() {
+        LogCluster cluster = createCluster(4);
+        List<String> survivorIds = cluster.getNodeIds().subList(0, 3);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.runForMs(2_000);
+        for (int shardId = 1; shardId <= FakeCoordinator.CHANGELOG_SHARD; shardId++) {
+            cluster.getCoordinator().updateShard(shardId, "log1", survivorIds, List.of("log3"));
+        }
+        survivorIds.forEach(
+                nodeId -> restartNode(cluster, nodeId, nodeId.equals("log0") ? STEP.negated() : Duration.ZERO));
+        cluster.runForMs(5_000);
+
+        assertAppendTimes(cluster, Duration.ZERO, 2);
+    }
+
+    @Test
     void sharedStepThatIsReversedLeavesNoAppendTimeInTheFuture() throws Exception {
         LogCluster cluster = createCluster(3);
         stepClocks(cluster, 3, STEP);

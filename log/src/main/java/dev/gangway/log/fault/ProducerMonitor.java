@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * <em>irregular</em> if it keeps appending without covering the shard for long enough that every reader knows it.
  *
  * <p>A <em>run</em> is a producer's appends to one partition without a gap above {@code LONG_GAP_MS}. A sticky partitioner ends
- * its run after {@code batch.size} bytes. A producer with a far longer one is dedicated to that partition.
+ * its run after at most twice {@code batch.size} bytes, and fills one partition at a time. So a producer is <em>dedicated</em>
+ * to a partition after a longer run, or after one that is interleaved with its appends to other partitions.
  */
 public final class ProducerMonitor {
     private static final long NEW_PRODUCER_GRACE_MS = 1_000;
@@ -35,10 +36,11 @@ public final class ProducerMonitor {
     private static final long MIN_IRREGULAR_MEMORY_MS = 10_000;
 
     private static final long MAX_IRREGULAR_MEMORY_MS = 60_000;
-    /** Four times the default {@code batch.size} of Java clients. */
-    private static final int MIN_DEDICATED_RUN_BYTES = 64 << 10;
+    /** Twice the largest batch. */
+    private static final int MAX_STICKY_RUN_BYTES = 2 << 20;
+    /** Above the requests that are in flight while a sticky partitioner moves on. */
+    private static final int MAX_STICKY_RETURN_COUNT = 16;
 
-    private static final int MAX_DEDICATED_RUN_BYTES = 8 << 20;
     private static final long NEVER = Long.MAX_VALUE;
     private static final long IDLE_TIMEOUT_MS = 60_000;
     private static final int MAX_PRODUCER_COUNT = 10_000;
@@ -69,6 +71,9 @@ public final class ProducerMonitor {
         final long id;
         final long[] appendTimesMs;
         final int[] runBytes;
+        /** The appends of each run that followed one to another partition. */
+        final byte[] runReturnCounts;
+
         final RateLimiter pauseLimiter = new RateLimiter(1000, 5);
         /** A lower bound of {@link #appendTimesMs}, so that most batches need no scan. */
         long oldestAppendMs;
@@ -84,26 +89,35 @@ public final class ProducerMonitor {
         long irregularAfterMs;
         long irregularSinceMs = NEVER;
         long connectionId;
-        int dedicatedRunBytes = MIN_DEDICATED_RUN_BYTES;
+        int lastPartitionIndex;
         boolean continuous;
 
         Producer(long id, int partitionCount, long irregularAfterMs) {
             this.id = id;
             appendTimesMs = new long[partitionCount];
             runBytes = new int[partitionCount];
+            runReturnCounts = new byte[partitionCount];
             this.irregularAfterMs = irregularAfterMs;
         }
 
         /** Precedes {@link #recordAppend}, and returns whether the producer is dedicated to the partition. */
         boolean extendRun(int partitionIndex, int batchBytes, long timeMs) {
-            if (lastAppendMs - appendTimesMs[partitionIndex] > LONG_GAP_MS) {
-                // It had moved on to other partitions, so it may be sticky with a larger batch.size.
-                dedicatedRunBytes =
-                        Math.min(MAX_DEDICATED_RUN_BYTES, Math.max(dedicatedRunBytes, 4 * runBytes[partitionIndex]));
+            long gapMs = timeMs - appendTimesMs[partitionIndex];
+            // Bytes take long to accumulate, so a dedicated producer keeps them through a pause.
+            if (gapMs > (runBytes[partitionIndex] > MAX_STICKY_RUN_BYTES ? KNOWN_PRODUCER_GRACE_MS : LONG_GAP_MS)) {
+                runBytes[partitionIndex] = 0;
+                runReturnCounts[partitionIndex] = 0;
             }
-            int earlierBytes = timeMs - appendTimesMs[partitionIndex] > LONG_GAP_MS ? 0 : runBytes[partitionIndex];
-            runBytes[partitionIndex] = Math.min(MAX_DEDICATED_RUN_BYTES, earlierBytes + batchBytes);
-            return earlierBytes >= dedicatedRunBytes;
+            boolean dedicated = runBytes[partitionIndex] > MAX_STICKY_RUN_BYTES
+                    || runReturnCounts[partitionIndex] > MAX_STICKY_RETURN_COUNT;
+            if (runBytes[partitionIndex] <= MAX_STICKY_RUN_BYTES) {
+                runBytes[partitionIndex] += batchBytes;
+            }
+            if (!dedicated && partitionIndex != lastPartitionIndex) {
+                runReturnCounts[partitionIndex]++;
+            }
+            lastPartitionIndex = partitionIndex;
+            return dedicated;
         }
 
         /** Returns whether the producer covers the shard. */

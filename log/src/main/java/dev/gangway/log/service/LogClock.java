@@ -39,6 +39,9 @@ final class LogClock {
     private final AdoptedSteps adoptedSteps;
     private final Map<String, PeerClock> peerClocks = new TreeMap<>();
 
+    /** The latest time that the earliest clock gave, while it stands in. */
+    private @Nullable Long unconfirmedTimeMs;
+
     private long pendingStepMs;
     private long pendingSinceNs;
     private @Nullable Long sharedNs;
@@ -117,12 +120,23 @@ final class LogClock {
             peerClocks.put(peerId, new PeerClock(report, node.getNanoTime()));
         }
         medianClock.addSample(peerId, pingSentNs, report.voteMs());
+        recordUnconfirmedStep();
         adoptedSteps.addSteps(report.adoptedSteps(), getTimeMs());
+    }
+
+    /** If the earliest clock was wrong, its correction must not age what was appended under it. */
+    private void recordUnconfirmedStep() {
+        long timeMs = getTimeMs();
+        if (unconfirmedTimeMs != null && timeMs - unconfirmedTimeMs > TOLERANCE_MS) {
+            adoptedSteps.addSteps(List.of(new ClockReport.Step(unconfirmedTimeMs, timeMs)), timeMs);
+        }
+        unconfirmedTimeMs = isReady() && !medianClock.isConfirmed() ? Long.valueOf(timeMs) : null;
     }
 
     /** Runs on every tick. */
     void updateOffset() {
         medianClock.updateOffset();
+        recordUnconfirmedStep();
         if (!isReady()) {
             return;
         }
@@ -147,10 +161,11 @@ final class LogClock {
 
     /**
      * Takes the timestamp of a producer's batch as evidence. Returns false if the batch must wait for the adoption of a
-     * step, or for the confirmation of the clock, before which its records would be {@code future}.
+     * step, or for the confirmation of the clock. Until then, only a timestamp that agrees with the clock vouches for it.
      */
     boolean admitTimestamp(long timestampMs) {
-        return admitDuringStep(timestampMs) && (medianClock.isConfirmed() || timestampMs < getTimeMs() + TOLERANCE_MS);
+        return admitDuringStep(timestampMs)
+                && (medianClock.isConfirmed() || isWithin(timestampMs, getTimeMs(), TOLERANCE_MS));
     }
 
     private boolean admitDuringStep(long timestampMs) {

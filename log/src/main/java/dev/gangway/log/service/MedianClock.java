@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If an even number of nodes answers, or no peer does, the previous median, carried forward on the monotonic clock,
  * votes too.
  *
- * <p>After a start, the median is <b>confirmed</b> once most log nodes agree with it, or all that are required, or a peer
- * passes on a confirmed one. If all required nodes answer and that does not happen, the earliest clock stands in: it
- * deletes nothing early, and leaves no append time in the future.
+ * <p>After a start, the median is <b>confirmed</b> once most log nodes agree with it, or a peer passes on a confirmed one.
+ * Once all required nodes have answered, most of those that answer suffice. Without such a majority, the earliest clock
+ * stands in: it deletes no stored record early, and leaves no append time in the future.
  */
 final class MedianClock {
     private static final long NS_PER_MS = 1_000_000;
@@ -140,8 +140,9 @@ final class MedianClock {
             }
         });
         boolean agreesLocally = !SteadyClock.isStep(localMs - medianMs);
-        return 2 * (agreeingIds.size() + (agreesLocally ? 1 : 0)) > nodeCount
-                || (agreesLocally && agreeingIds.containsAll(requiredPeerIds));
+        // Dead nodes stay in the topology, so they count only while a required one has not answered.
+        int voterCount = sampleByPeer.keySet().containsAll(requiredPeerIds) ? sampleByPeer.size() + 1 : nodeCount;
+        return 2 * (agreeingIds.size() + (agreesLocally ? 1 : 0)) > voterCount;
     }
 
     /** False until the median is confirmed, or every required node's clock is known. */

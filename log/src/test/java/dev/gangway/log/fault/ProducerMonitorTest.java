@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerMonitorTest {
     private static final long START_MS = 1_800_000_000_000L;
@@ -45,13 +46,18 @@ class ProducerMonitorTest {
     }
 
     @Test
-    void flagsProducerThatStaysOnOnePartitionButNotAStickyOne() {
-        assertThat(countFlaggedBatches(200_000, 1).get(0)).isGreaterThan(1_300);
-        assertThat(countFlaggedBatches(32 << 10, 20)).containsOnly(0);
+    void flagsProducerThatStaysOnOnePartition() {
+        assertThat(countFlaggedBatches(3_000_000, 1).get(0)).isGreaterThan(9_000);
     }
 
     @Test
-    void learnsTheLargerBatchSizeOfAStickyProducer() {
-        assertThat(countFlaggedBatches(1 << 20, 6)).endsWith(0, 0, 0, 0);
+    void flagsProducerThatAlternatesBetweenSomePartitions() {
+        assertThat(countFlaggedBatches(100, 100).subList(40, 100)).containsOnly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32 << 10, 256 << 10, 2 << 20})
+    void flagsNoStickyProducer(int visitBytes) {
+        assertThat(countFlaggedBatches(visitBytes, 20)).containsOnly(0);
     }
 }
