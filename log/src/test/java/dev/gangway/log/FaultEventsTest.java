@@ -109,10 +109,28 @@ class FaultEventsTest {
         assertThat(isFailingOver()).isFalse();
     }
 
+    @Test
+    void shutdownOfAFormerLeadersHostIsASilenceAtOnce() {
+        cluster.getCoordinator().appointLeader(2, "log0");
+        pollReports(500);
+        cluster.getHost("log1").killProcess();
+        pollReports(3_000);
+        long shutdownMs = getTimeMs();
+        cluster.getHost("log1").cutPower();
+        LogEvent event = poller.pollEvents(1_000).stream()
+                .filter(other -> FaultReport.decodeReport(other.value()).containsFault(SILENT_NODE))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(event.sinceMs())
+                .as("within the default max_out_of_orderness")
+                .isLessThan(shutdownMs + 450);
+    }
+
     /** The paused coordinator appoints no successor. */
     @ParameterizedTest
     @ValueSource(strings = {"log1", "log2"})
-    void powerLossAfterAKillIsASilenceOnlyWhileTheNodeIsALeader(String nodeId) {
+    void powerLossAfterAKillIsASilenceOnlyIfTheNodeHasBeenALeader(String nodeId) {
         cluster.getHost("coordinator").pauseProcess();
         cluster.getHost(nodeId).killProcess();
         pollReports(700);
@@ -189,6 +207,16 @@ class FaultEventsTest {
         cluster.getHost("log1").pauseProcess();
         pollReports(5_000);
         cluster.getHost("log1").killProcess();
+
+        assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
+    }
+
+    @Test
+    void silenceEndsWhenAnotherNodeSeesThePausedNodesKill() {
+        cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log2"));
+        cluster.getHost("log2").pauseProcess();
+        pollReports(1_000);
+        cluster.getHost("log2").killProcess();
 
         assertThat(getLast(pollReports(1_000)).ongoing()).isEmpty();
     }
@@ -399,6 +427,113 @@ class FaultEventsTest {
         cluster.getHost("log2").killProcess();
 
         assertThat(pollReports(5_000)).isEmpty();
+    }
+
+    @Test
+    void restartOfAllNodesInNewNetworkNamespacesIsASilence() {
+        long failureMs = getTimeMs();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).deleteNetworkNamespace());
+        cluster.runForMs(4_000);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        assertThat(findLastSilenceStartMs(poller.pollEvents(3_000))).isBetween(failureMs - 100, failureMs + 10);
+    }
+
+    @Test
+    void killOfAllNodesLongAfterANewNetworkNamespaceIsNoSilence() {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).deleteNetworkNamespace());
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+        cluster.runForMs(310_000);
+        pollReports(100);
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+
+        assertThat(collectFaults(pollReports(3_000))).contains(RECONNECT).doesNotContain(SILENT_NODE);
+    }
+
+    private static long findLastSilenceStartMs(List<LogEvent> events) {
+        FaultReport report = getLast(decodeReports(events));
+        assertThat(report.ongoing()).contains(SILENT_NODE);
+        return events.get(events.size() - 1).timeMs() - report.silenceMs();
+    }
+
+    @Test
+    void endOfAShorterSilenceIsReported() {
+        cluster.addNode();
+        long failureMs = getTimeMs();
+        cluster.getHost("log2").cutPower();
+        pollReports(10_000);
+        cluster.getHost("log3").pauseProcess();
+        assertThat(getLast(pollReports(1_000)).silenceMs()).isLessThan(1_000);
+        cluster.getHost("log3").resumeProcess();
+
+        assertThat(findLastSilenceStartMs(poller.pollEvents(1_000))).isBetween(failureMs - 100, failureMs + 10);
+    }
+
+    @Test
+    void pauseOfTheObserversDoesNotMoveTheStartOfASilence() {
+        long failureMs = getTimeMs();
+        cluster.getHost("log2").cutPower();
+        pollReports(10_000);
+        cluster.getHost("log0").pauseProcess();
+        cluster.getHost("log1").pauseProcess();
+        cluster.runForMs(20_000);
+        cluster.getHost("log0").resumeProcess();
+        cluster.getHost("log1").resumeProcess();
+
+        assertThat(findLastSilenceStartMs(poller.pollEvents(3_000))).isBetween(failureMs - 100, failureMs + 10);
+    }
+
+    @ParameterizedTest(name = "killedFirst={0}")
+    @ValueSource(booleans = {false, true})
+    void startingNodeAdoptsWhatItsPeersKnowAboutAHostThatIsDown(boolean killedFirst) {
+        if (killedFirst) {
+            cluster.getHost("log2").killProcess();
+            pollReports(1_000);
+        }
+        cluster.getHost("log2").cutPower();
+        pollReports(10_000);
+        cluster.addNode();
+
+        assertThat(pollReports(5_000)).isEmpty();
+    }
+
+    @Test
+    void brokenLinkToANodeThatLeadsNothingIsNoFaultUntilThatNodeIsSilent() {
+        cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log1"), cluster.getHost("log2"));
+        assertThat(pollReports(5_000)).isEmpty();
+        long failureMs = getTimeMs();
+        cluster.getHost("log2").cutPower();
+
+        assertThat(findLastSilenceStartMs(poller.pollEvents(1_000))).isBetween(failureMs - 100, failureMs + 10);
+    }
+
+    @Test
+    void endOfABrokenLinkIsNoFault() {
+        cluster.getSimulator().getNetwork().cutLink(cluster.getHost("log0"), cluster.getHost("log2"));
+        pollReports(5_000);
+        cluster.getSimulator().getNetwork().healAllLinks();
+
+        assertThat(pollReports(5_000)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "idempotent={0}")
+    @ValueSource(booleans = {false, true})
+    void silenceRequestsOneMetadataRefreshFromEachIdempotentProducer(boolean idempotent) {
+        pollReports(1_000);
+        produceRecord(1, 3);
+        pollReports(200);
+        cluster.getHost("log1").cutPower();
+        pollReports(4_000);
+        List<PartitionService.Status> statuses = new ArrayList<>();
+        for (long connectionId : new long[] {5, 5, 6, 6}) {
+            var batch = idempotent
+                    ? TestBatches.createBatch(connectionId, 0, 0, 1, 0, 0, 0)
+                    : TestBatches.createBatch(-1, -1, -1, 1, 0, 0, 0);
+            statuses.add(cluster.produceBatch(connectionId, 0, batch).status());
+        }
+
+        PartitionService.Status first = idempotent ? PartitionService.Status.NOT_LEADER : PartitionService.Status.OK;
+        assertThat(statuses).containsExactly(first, PartitionService.Status.OK, first, PartitionService.Status.OK);
     }
 
     @Test

@@ -18,6 +18,11 @@ public interface EventLoop {
         return Long.MAX_VALUE;
     }
 
+    /** Unique among the network namespaces since the host's last boot, or 0 if that is unknown. */
+    default long getNetworkNamespaceId() {
+        return 0;
+    }
+
     /** Enqueues {@code task}. Tasks run in submission order. This is the only method that other threads may call. */
     void executeTask(Runnable task);
 

@@ -33,6 +33,11 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     @Override
+    public long getNetworkNamespaceId() {
+        return process.getHost().getNetworkNamespaceId();
+    }
+
+    @Override
     public void executeTask(Runnable task) {
         process.scheduleTask(0, task);
     }

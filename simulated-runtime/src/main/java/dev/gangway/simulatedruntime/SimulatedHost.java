@@ -20,6 +20,8 @@ public final class SimulatedHost {
     private @Nullable SimulatedProcess process;
     private @Nullable Consumer<Throwable> crashListener;
     private boolean poweredOn = true;
+    private boolean keepsUptime;
+    private long networkNamespaceId = 1;
     private long bootTimeNs;
     private long powerLossTimeNs;
     private long clockOffsetMs;
@@ -42,6 +44,10 @@ public final class SimulatedHost {
         return TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - bootTimeNs);
     }
 
+    long getNetworkNamespaceId() {
+        return networkNamespaceId;
+    }
+
     /** For how long the host has had no power; 0 if it has power. */
     public long getDowntimeMs() {
         return poweredOn ? 0 : TimeUnit.NANOSECONDS.toMillis(events.getTimeNs() - powerLossTimeNs);
@@ -60,7 +66,8 @@ public final class SimulatedHost {
     public SimulatedProcess start(Program program) {
         killProcess();
         this.program = program;
-        bootTimeNs = poweredOn ? bootTimeNs : events.getTimeNs();
+        bootTimeNs = poweredOn || keepsUptime ? bootTimeNs : events.getTimeNs();
+        keepsUptime = false;
         poweredOn = true;
         network.retransmitBlockedFrames();
         SimulatedProcess startedProcess = new SimulatedProcess(this, events, network, random.split());
@@ -96,6 +103,13 @@ public final class SimulatedHost {
         poweredOn = false;
         killProcess();
         disk.losePageCache();
+    }
+
+    /** Like {@link #cutPower} for a container: the next process has a new network namespace, and the uptime continues. */
+    public void deleteNetworkNamespace() {
+        cutPower();
+        keepsUptime = true;
+        networkNamespaceId++;
     }
 
     /** SIGSTOP: connections stay open and the clocks continue. */

@@ -3,6 +3,7 @@ package dev.gangway.log.fault;
 import static dev.gangway.log.fault.PeerPresence.RECONNECT_THRESHOLD_MS;
 import static dev.gangway.log.fault.PeerPresence.SILENCE_THRESHOLD_MS;
 
+import dev.gangway.log.fault.PeerSilence.Contact;
 import dev.gangway.log.replication.FormerAddresses;
 import dev.gangway.log.replication.LocalNode;
 import dev.gangway.log.replication.NodeReport;
@@ -12,6 +13,8 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.Fault;
+import dev.gangway.runtime.Disk;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +44,19 @@ public final class FaultDetector {
     /** A shard that is without a leader for longer is not about to get one. */
     private static final long FAILOVER_LIMIT_MS = 3_000;
 
+    /** Refusals that request a metadata refresh end within the default {@code failover_timeout}, so they add no stall. */
+    private static final long MAX_REFRESH_SILENCE_MS = 40_000;
+
     private final LocalNode node;
     private final PauseDetector pauses;
     private final ReadBarrier readBarrier;
+    private final NetworkUptime networkUptime;
     private final FormerAddresses formerAddresses;
     private final long startTimeMs;
     private final Map<Integer, InputShard> shardsById = new TreeMap<>();
     private final Map<Integer, TopicFaults> topicsById = new TreeMap<>();
     private final Map<String, PeerPresence> peersById = new TreeMap<>();
-    /** The topics with an unavailable shard or a silent node, as of the last tick. */
+    /** The topics with an unavailable shard, as of the last tick. A silent node is a fault of every topic anyway. */
     private List<Integer> blockedTopicIds = List.of();
 
     private Runnable rejoinListener = () -> {};
@@ -70,8 +77,9 @@ public final class FaultDetector {
         }
     }
 
-    public FaultDetector(LocalNode node) {
+    public FaultDetector(LocalNode node, Disk disk) {
         this.node = node;
+        networkUptime = new NetworkUptime(node.getLoop(), disk);
         pauses = new PauseDetector(node);
         readBarrier = new ReadBarrier(node.getLoop());
         formerAddresses = new FormerAddresses(node, SILENCE_THRESHOLD_MS, VANISHED_MEMORY_MS);
@@ -79,7 +87,8 @@ public final class FaultDetector {
     }
 
     /** {@code storedTopology} is null for a new data directory. */
-    public void start(@Nullable LogTopology storedTopology) {
+    public void start(@Nullable LogTopology storedTopology) throws IOException {
+        networkUptime.loadNamespace();
         if (storedTopology != null) {
             formerAddresses.addStoredNodes(storedTopology.nodes());
         }
@@ -97,11 +106,11 @@ public final class FaultDetector {
     }
 
     public void updateTopology() {
+        networkUptime.storeNamespace();
         long nowMs = getTimeMs();
-        long runningMs = pauses.getRunningTimeMs();
         formerAddresses.updateTopology(peerId -> {
             PeerPresence peer = peersById.get(peerId);
-            return peer != null && (peer.hasEnded() || peer.mayHaveVanished(runningMs));
+            return peer != null && (peer.silence.hasEnded() || peer.silence.mayHaveVanished());
         });
         Set<String> peerIds = node.getTopology().nodes().stream()
                 .map(LogNodeInfo::id)
@@ -114,7 +123,7 @@ public final class FaultDetector {
             }
         });
         peersById.keySet().retainAll(peerIds);
-        peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(runningMs)));
+        peerIds.forEach(peerId -> peersById.putIfAbsent(peerId, new PeerPresence(pauses)));
 
         Map<Integer, InputShard> previous = new HashMap<>(shardsById);
         shardsById.clear();
@@ -146,12 +155,13 @@ public final class FaultDetector {
         formerAddresses.pingAddresses();
         availableShardIds.forEach(shardId -> markAvailable(shardId, node.getId()));
         blockedTopicIds = topicsById.keySet().stream()
-                .filter(topicId -> getUnavailableMs(topicId) > 0 || findSilenceMs(getTopic(topicId)) != NO_SILENCE)
+                .filter(topicId -> getUnavailableMs(topicId) > 0)
                 .toList();
         long runningMs = pauses.getRunningTimeMs();
         recordUnseenRefusals(runningMs);
+        topicsById.forEach(this::updateMetadataRefresh);
         // A Java client whose connections close while a node is silent may then retry only that node.
-        if (runningMs <= rejoinDeadlineMs && peersById.values().stream().noneMatch(peer -> peer.isSilent(runningMs))) {
+        if (findPeerSilenceMs() == NO_SILENCE && runningMs <= rejoinDeadlineMs) {
             rejoinDeadlineMs = Long.MIN_VALUE;
             rejoinListener.run();
         }
@@ -179,7 +189,24 @@ public final class FaultDetector {
         }
     }
 
-    /** Only first-hand reports are relayed, so none can circulate. */
+    /**
+     * A sticky producer keeps its metadata for minutes, and could first use a silent former leader after the hold. A steady
+     * producer uses every leader at once. A refresh helps only once each shard has a leader that answers.
+     */
+    private void updateMetadataRefresh(int topicId, TopicFaults topic) {
+        long silenceMs = findSilenceMs(topic);
+        topic.setMetadataStale(silenceMs > RECONNECT_THRESHOLD_MS
+                && silenceMs < MAX_REFRESH_SILENCE_MS
+                && !blockedTopicIds.contains(topicId)
+                && topic.getIrregularForMs(getTimeMs()) > 0);
+    }
+
+    /** Whether to refuse a request, so that its client refreshes its metadata. True at most once per connection and silence. */
+    public boolean claimMetadataRefresh(int topicId, long connectionId) {
+        return getTopic(topicId).claimMetadataRefresh(connectionId);
+    }
+
+    /** Only first-hand reports of shards are relayed, so none can circulate. */
     public NodeReport createReport(List<Integer> availableShardIds) {
         long nowMs = getTimeMs();
         return new NodeReport(
@@ -190,12 +217,14 @@ public final class FaultDetector {
                         .filter(entry -> nowMs - entry.getValue().reportedMs < RELAY_PERIOD_MS)
                         .map(Map.Entry::getKey)
                         .toList(),
+                peersById.entrySet().stream()
+                        .map(entry -> entry.getValue().silence.createState(entry.getKey()))
+                        .toList(),
                 topicsById.entrySet().stream()
                         .filter(entry -> entry.getValue().written)
                         .map(entry -> new NodeReport.WrittenTopic(
                                 entry.getKey(),
                                 entry.getValue().getIrregularForMs(nowMs),
-                                findObservedSilenceMs(entry.getValue()),
                                 findFormerSilenceMs(entry.getValue())))
                         .toList());
     }
@@ -206,10 +235,16 @@ public final class FaultDetector {
             return;
         }
         if (!peer.isSameProcess(report)) {
-            recordVanishing(peer);
             inheritSilences(peerId);
         }
-        recordAnswer(peer, report);
+        long pingSentMs = TimeUnit.NANOSECONDS.toMillis(pingSentNs);
+        Contact answer = new Contact(pingSentMs, report.incarnation(), report.runningTimeMs(), false, false);
+        if (!peer.silence.isSameProcess(answer)) {
+            recordVanishing(peer);
+        }
+        recordContact(peer, answer, false);
+        peer.recordAnswer(report, pauses.getRunningTimeMs());
+        report.peers().forEach(state -> addPeerState(state, pingSentMs));
         // The stored topology may be of any age. A peer that started earlier reports the silences that still matter.
         if (report.runningTimeMs() > pauses.getRunningTimeMs() + RECONNECT_THRESHOLD_MS) {
             formerAddresses.removeStoredAddresses();
@@ -224,20 +259,37 @@ public final class FaultDetector {
         for (NodeReport.WrittenTopic written : report.writtenTopics()) {
             TopicFaults topic = getTopic(written.topicId());
             topic.written = true;
-            storeSilence(topic.silenceStartsByReporterMs, peerId, written.silenceMs());
             storeSilence(topic.formerSilenceStartsByReporterMs, peerId, written.formerSilenceMs());
             if (written.irregularForMs() > 0) {
                 // Counted from before the report, so that its echo cannot extend the period.
-                topic.extendIrregularPeriod(TimeUnit.NANOSECONDS.toMillis(pingSentNs) + written.irregularForMs());
+                topic.extendIrregularPeriod(pingSentMs + written.irregularForMs());
             }
         }
+    }
+
+    private void addPeerState(NodeReport.PeerState state, long pingSentMs) {
+        PeerPresence peer = peersById.get(state.nodeId());
+        if (peer == null) {
+            return;
+        }
+        Contact contact = PeerSilence.createRelayedContact(state, pingSentMs);
+        if (peer.silence.isNewerContact(contact)) {
+            if (peer.silence.isReplacedBy(contact)) {
+                recordVanishing(peer);
+            }
+            if (!contact.ended()) {
+                peer.recordRelayedAnswer();
+            }
+            recordContact(peer, contact, true);
+        }
+        peer.silence.mergeSilence(state);
     }
 
     private void storeSilence(Map<String, Long> startsByReporterMs, String peerId, long silenceMs) {
         if (silenceMs == NO_SILENCE) {
             startsByReporterMs.remove(peerId);
         } else {
-            startsByReporterMs.put(peerId, pauses.getRunningTimeMs() - silenceMs);
+            startsByReporterMs.put(peerId, getTimeMs() - silenceMs);
         }
     }
 
@@ -253,24 +305,28 @@ public final class FaultDetector {
 
     /** Continues a silence that began {@code silenceMs} ago, and whose end this process cannot observe. */
     void continueSilence(TopicFaults topic, long silenceMs) {
-        topic.recordVanishing(pauses.getRunningTimeMs() - silenceMs);
+        topic.recordVanishing(getTimeMs() - silenceMs);
     }
 
-    private void recordAnswer(PeerPresence peer, NodeReport report) {
-        long runningMs = pauses.getRunningTimeMs();
-        if (peer.getSilenceMs(runningMs) <= RECONNECT_THRESHOLD_MS) {
-            peer.recordAnswer(report, runningMs);
+    private void recordContact(PeerPresence peer, Contact contact, boolean relayed) {
+        boolean wasSilent = peer.silence.isSilent();
+        boolean isSameProcess = peer.silence.isSameProcess(contact);
+        if (peer.silence.recordContact(contact, relayed) <= RECONNECT_THRESHOLD_MS) {
             return;
         }
-        boolean isolated = peer.isSameProcess(report)
-                && peersById.values().stream().noneMatch(other -> other.isAnswering(runningMs));
-        List<Integer> waitingTopicIds = topicsById.keySet().stream()
-                .filter(topicId -> getUnavailableMs(topicId) > 0 || peer.isSilent(runningMs))
-                .toList();
-        if (peer.recordAnswer(report, runningMs) > RECONNECT_THRESHOLD_MS) {
-            waitingTopicIds.forEach(topicId -> getTopic(topicId).recordFault(Fault.RECONNECT, getTimeMs()));
-            rejoinDeadlineMs = isolated ? runningMs + RECONNECT_THRESHOLD_MS : rejoinDeadlineMs;
+        topicsById.forEach((topicId, topic) -> {
+            if (wasSilent || getUnavailableMs(topicId) > 0) {
+                topic.recordFault(Fault.RECONNECT, getTimeMs());
+            }
+        });
+        if (isSameProcess && !isAnyPeerAnswering()) {
+            rejoinDeadlineMs = pauses.getRunningTimeMs() + RECONNECT_THRESHOLD_MS;
         }
+    }
+
+    private boolean isAnyPeerAnswering() {
+        long runningMs = pauses.getRunningTimeMs();
+        return peersById.values().stream().anyMatch(peer -> peer.isAnswering(runningMs));
     }
 
     /** The peer's host has closed or refused a connection. */
@@ -279,8 +335,11 @@ public final class FaultDetector {
         if (peer == null) {
             return;
         }
-        if (refused) {
-            recordVanishing(peer);
+        if (!peer.isEndContradicted()) {
+            if (refused) {
+                recordVanishing(peer);
+            }
+            recordContact(peer, peer.silence.createEndContact(refused), false);
         }
         inheritSilences(peerId);
         peer.recordEnd(pauses.getRunningTimeMs());
@@ -288,31 +347,30 @@ public final class FaultDetector {
 
     /**
      * The peer's host neither accepts nor refuses a connection. If its process ended before, that matters only while the
-     * topology sends retrying clients to it. So the shutdown of a host that leads nothing is no fault.
+     * metadata of clients may name it as a leader. A node that no peer answers is probably cut off itself.
      */
     public void recordConnectTimeout(String peerId) {
         PeerPresence peer = peersById.get(peerId);
-        if (peer != null
-                && peer.hasEnded()
-                && shardsById.values().stream().anyMatch(shard -> shard.leader.equals(peerId))) {
-            peer.beginSilence(pauses.getRunningTimeMs());
+        boolean isLeader = shardsById.values().stream().anyMatch(shard -> shard.leader.equals(peerId));
+        boolean wasLeader = topicsById.values().stream().anyMatch(topic -> topic.leadingTimesMs.containsKey(peerId));
+        if (peer != null && (isLeader || (wasLeader && isAnyPeerAnswering()))) {
+            peer.silence.detectSilence();
         }
     }
 
     /** The peer's earlier process is gone, or the peer was removed. If its host closed nothing, its silence continues for its clients. */
     private void recordVanishing(PeerPresence peer) {
-        long runningMs = pauses.getRunningTimeMs();
-        if (peer.mayHaveVanished(runningMs)) {
-            topicsById.values().forEach(topic -> continueSilence(topic, peer.getSilenceMs(runningMs)));
+        if (peer.silence.mayHaveVanished()) {
+            topicsById.values().forEach(topic -> continueSilence(topic, peer.silence.findSilenceMs()));
         }
     }
 
     /**
-     * If this host has booted since a shard's last entry, it may have lost power, with no peer left to observe that. A client
-     * that has reached its limit of unanswered requests sends nothing, so it gets no reset and waits for its timeout.
+     * If this node has lost its TCP state since a shard's last entry, as at a power loss, no peer may have observed that. A
+     * client that has reached its limit of unanswered requests sends nothing, so it gets no reset and waits for its timeout.
      */
     void checkForReboot(TopicFaults topic, long clockAgeMs) {
-        if (clockAgeMs > node.getLoop().getHostUptimeMs()) {
+        if (clockAgeMs > networkUptime.getUptimeMs()) {
             continueSilence(topic, clockAgeMs);
         }
     }
@@ -381,38 +439,25 @@ public final class FaultDetector {
 
     /** The shortest silence of a node that this node or a peer knows, or {@code NO_SILENCE}. */
     long findSilenceMs(TopicFaults topic) {
-        long runningMs = pauses.getRunningTimeMs();
-        long shortestMs = findObservedSilenceMs(topic);
-        for (Map.Entry<String, Long> entry : topic.silenceStartsByReporterMs.entrySet()) {
-            PeerPresence reporter = peersById.get(entry.getKey());
-            if (reporter != null && reporter.isAnswering(runningMs)) {
-                shortestMs = Math.min(shortestMs, runningMs - entry.getValue());
-            }
+        long shortestMs = Math.min(findPeerSilenceMs(), findFormerSilenceMs(topic));
+        for (long startMs : topic.formerSilenceStartsByReporterMs.values()) {
+            shortestMs = Math.min(shortestMs, getTimeMs() - startMs);
         }
         return shortestMs;
     }
 
     private long findFormerSilenceMs(TopicFaults topic) {
-        long runningMs = pauses.getRunningTimeMs();
-        long silenceMs = topic.vanishedMs > runningMs - VANISHED_MEMORY_MS ? runningMs - topic.vanishedMs : NO_SILENCE;
+        long nowMs = getTimeMs();
+        long silenceMs = topic.vanishedMs > nowMs - VANISHED_MEMORY_MS ? nowMs - topic.vanishedMs : NO_SILENCE;
         return Math.min(silenceMs, formerAddresses.findSilenceMs());
     }
 
-    private long findObservedSilenceMs(TopicFaults topic) {
-        long runningMs = pauses.getRunningTimeMs();
-        long shortestMs = findFormerSilenceMs(topic);
-        for (Map.Entry<String, PeerPresence> peer : peersById.entrySet()) {
-            if (peer.getValue().isSilent(runningMs) && !leadsAvailableShard(peer.getKey(), runningMs)) {
-                shortestMs = Math.min(shortestMs, peer.getValue().getSilenceMs(runningMs));
-            }
+    private long findPeerSilenceMs() {
+        long shortestMs = NO_SILENCE;
+        for (PeerPresence peer : peersById.values()) {
+            shortestMs = Math.min(shortestMs, peer.silence.findSilenceMs());
         }
         return shortestMs;
-    }
-
-    /** If other nodes still hear a silent peer, only the link to it is broken. */
-    private boolean leadsAvailableShard(String peerId, long runningMs) {
-        return shardsById.values().stream()
-                .anyMatch(shard -> shard.leader.equals(peerId) && getUnavailableMs(shard, getTimeMs(), runningMs) == 0);
     }
 
     /** What is recorded for an unknown topic is discarded. */
@@ -431,7 +476,7 @@ public final class FaultDetector {
 
     /** Monotonic. */
     long getTimeMs() {
-        return TimeUnit.NANOSECONDS.toMillis(node.getNanoTime());
+        return pauses.getTimeMs();
     }
 
     long getStartTimeMs() {

@@ -33,7 +33,7 @@ public final class FaultReporter {
     private boolean wasIrregular;
 
     private long seenPauseMs;
-    private long lastSilenceMs = NO_SILENCE;
+    private long reportedSilenceStartMs;
     private boolean commitStalled;
 
     /** {@code clockAgeMs} is the time since the shard's last entry, or -1 for a new shard, which has delayed nobody. */
@@ -103,7 +103,7 @@ public final class FaultReporter {
             }
         }
         lastReport = report;
-        lastSilenceMs = detector.findSilenceMs(topic);
+        reportedSilenceStartMs = detector.getTimeMs() - report.silenceMs();
         seenPauseMs = detector.getTotalPauseMs();
         reportedTimesMs.putAll(topic.getLastTimesMs());
         pendingFaults.clear();
@@ -141,12 +141,14 @@ public final class FaultReporter {
         boolean irregular = wasIrregular || topic.getIrregularForMs(nowMs) > 0;
         // The refusals of an unavailable shard go into the report of its return.
         boolean onlyRefusals = unavailableMs > 0 && occurred.size() == 1 && occurred.contains(Fault.REFUSAL);
+        // The shortest silence changes when another node falls silent, and when that node returns.
+        boolean isOtherSilence = silenceMs != NO_SILENCE
+                && Math.abs(nowMs - silenceMs - reportedSilenceStartMs) > FaultReport.SILENCE_START_TOLERANCE_MS;
         if (lastReport != null
                 && ongoing.equals(lastReport.ongoing())
                 && (occurred.isEmpty() || onlyRefusals)
                 && (!irregular || lastReport.irregularProducers())
-                && silenceMs >= lastSilenceMs - PeerPresence.SILENCE_THRESHOLD_MS) {
-            lastSilenceMs = silenceMs;
+                && !isOtherSilence) {
             return null;
         }
         long delayMs = Math.max(

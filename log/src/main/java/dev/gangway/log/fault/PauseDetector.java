@@ -31,6 +31,11 @@ final class PauseDetector {
         listener.run();
     }
 
+    /** Monotonic, and includes the pauses. */
+    long getTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(node.getNanoTime());
+    }
+
     /** The time since the node's start, without its pauses. */
     long getRunningTimeMs() {
         long nowNs = node.getNanoTime();

@@ -3,7 +3,11 @@ package dev.gangway.log.fault;
 import dev.gangway.protocol.log.Fault;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What this node remembers about one input topic. It outlives the terms of the topic's shards. Times are monotonic. */
 final class TopicFaults {
@@ -13,16 +17,13 @@ final class TopicFaults {
     /** Above the largest retry backoff of stock clients, so that a lack of space is one fault while they retry. */
     private static final long NO_SPACE_MEMORY_MS = 1_500;
 
-    /** The running time at which a node fell silent, by the peer that reports it. A restarted node has only these. */
-    final Map<String, Long> silenceStartsByReporterMs = new HashMap<>();
-
-    /** The same for former processes and addresses. Such a silence continues if its reporter ends. */
+    /** When a former process or address fell silent, by the peer that reports it. The silence continues if that peer ends. */
     final Map<String, Long> formerSilenceStartsByReporterMs = new HashMap<>();
 
     /** The running time at which a node last led a shard of the topic, by its id. */
     final Map<String, Long> leadingTimesMs = new HashMap<>();
 
-    /** The running time of the last answer of a node that vanished. Clients may still wait on its connections. */
+    /** When a node that vanished fell silent. Clients may still wait on its connections. */
     long vanishedMs = Long.MIN_VALUE;
 
     /** The duration of the last unavailability that has ended. */
@@ -36,12 +37,23 @@ final class TopicFaults {
     private final Map<Fault, Long> lastTimesMs = new EnumMap<>(Fault.class);
     private long irregularUntilMs = Long.MIN_VALUE;
 
+    /** Null unless the metadata of the topic's producers may name a silent node. */
+    private @Nullable Set<Long> refreshedConnectionIds;
+
+    void setMetadataStale(boolean stale) {
+        refreshedConnectionIds = stale ? Objects.requireNonNullElseGet(refreshedConnectionIds, HashSet::new) : null;
+    }
+
+    boolean claimMetadataRefresh(long connectionId) {
+        return refreshedConnectionIds != null && refreshedConnectionIds.add(connectionId);
+    }
+
     void recordFault(Fault fault, long nowMs) {
         lastTimesMs.put(fault, nowMs);
     }
 
-    void recordVanishing(long runningMs) {
-        vanishedMs = Math.max(vanishedMs, runningMs);
+    void recordVanishing(long silenceStartMs) {
+        vanishedMs = Math.max(vanishedMs, silenceStartMs);
     }
 
     /** Returns false if an earlier refusal stands for this one. */

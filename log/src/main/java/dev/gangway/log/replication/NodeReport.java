@@ -15,16 +15,35 @@ public record NodeReport(
         long runningTimeMs,
         List<Integer> availableShardIds,
         List<Integer> relayedShardIds,
+        List<PeerState> peers,
         List<WrittenTopic> writtenTopics) {
+
+    /**
+     * The latest contact that any node is known to have had with {@code nodeId}.
+     *
+     * @param incarnation from its last answer, like {@code runningTimeMs}, or 0
+     * @param ended whether the contact was a close or refusal by its host
+     * @param closed whether a node saw the ended process's connections close, as its clients then did
+     * @param contactAgeMs {@link Long#MAX_VALUE} without a contact
+     * @param silenceMs for how long it has been silent, or {@link Long#MAX_VALUE}
+     */
+    public record PeerState(
+            String nodeId,
+            long incarnation,
+            long runningTimeMs,
+            boolean ended,
+            boolean closed,
+            long contactAgeMs,
+            long silenceMs) {}
 
     /**
      * A topic that has had a record.
      *
      * @param irregularForMs for how much longer the topic counts as having an irregular producer
-     * @param silenceMs the shortest silence of a node that the sender has observed, or {@link Long#MAX_VALUE}
-     * @param formerSilenceMs the same for former processes and addresses alone, which the receiver may be unable to observe
+     * @param formerSilenceMs the shortest silence of a former process or address, which the receiver may be unable to
+     *     observe, or {@link Long#MAX_VALUE}
      */
-    public record WrittenTopic(int topicId, long irregularForMs, long silenceMs, long formerSilenceMs) {}
+    public record WrittenTopic(int topicId, long irregularForMs, long formerSilenceMs) {}
 
     /**
      * A node has refused a batch, because it lacks space or else because it is not the serving leader.

@@ -26,6 +26,8 @@ final class PeerConnection implements Connection.Listener {
     /** Whether the peer's host has accepted the connection, which it also does for a paused process. */
     private boolean established;
 
+    private long slowReconnectIntervalMs = SLOW_RECONNECT_INTERVAL_MS;
+
     interface Listener {
         /** A new connection accepts messages, though the peer may never answer. */
         void onConnect();
@@ -53,6 +55,10 @@ final class PeerConnection implements Connection.Listener {
         lastMessageNs = connectNs;
     }
 
+    void setSlowReconnectIntervalMs(long intervalMs) {
+        slowReconnectIntervalMs = intervalMs;
+    }
+
     /** Connects or times out; called on every tick. */
     void maintainConnection() {
         established |= connection != null && connection.getPendingBytes() == 0;
@@ -64,7 +70,7 @@ final class PeerConnection implements Connection.Listener {
             closeConnection();
             return;
         }
-        if (connection != null || (silenceMs > FAST_RECONNECT_PERIOD_MS && ageMs < SLOW_RECONNECT_INTERVAL_MS)) {
+        if (connection != null || (silenceMs > FAST_RECONNECT_PERIOD_MS && ageMs < slowReconnectIntervalMs)) {
             return;
         }
         if (address != null) {

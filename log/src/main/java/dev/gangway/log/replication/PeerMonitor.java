@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** Pings every other log node on each tick, and keeps its newest status. */
 public final class PeerMonitor {
     private static final long UNREACHABLE_MS = 500;
-    private static final long CONNECT_TIMEOUT_MS = 300;
+    private static final long CONNECT_TIMEOUT_MS = 250;
+
+    /** With {@code CONNECT_TIMEOUT_MS}, the time until the shutdown of an ended peer's host is detected. */
+    private static final long RECONNECT_INTERVAL_MS = 50;
 
     private final LocalNode node;
     private final BiConsumer<String, PeerMessage.Pong> listener;
@@ -34,6 +37,7 @@ public final class PeerMonitor {
         Peer(String id) {
             this.id = id;
             connection = new PeerConnection(node, id, this);
+            connection.setSlowReconnectIntervalMs(RECONNECT_INTERVAL_MS);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.gangway.log.service;
 
 import dev.gangway.log.partition.BatchQuery;
+import dev.gangway.log.partition.ProducerTable;
 import dev.gangway.log.partition.ShardIndex;
 import dev.gangway.log.replication.Leader;
 import dev.gangway.log.replication.LocalNode;
@@ -12,6 +13,7 @@ import dev.gangway.protocol.control.CoordinatorMessage;
 import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.RecordBatches;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +128,8 @@ final class LocalPartitionService implements PartitionService {
                 || leader == null
                 || writer == null
                 || !leader.hasCapacity()
-                || !shard.admitTimestamp(batches.get(0).data())) {
+                || !shard.admitTimestamp(batches.get(0).data())
+                || (isIdempotent(batches) && services.faults().claimMetadataRefresh(topicId, connectionId))) {
             refuseBatches(topicId, batches, Status.NOT_LEADER);
         } else if (!shard.hasSpace()) {
             refuseBatches(topicId, batches, Status.NO_SPACE);
@@ -137,6 +140,12 @@ final class LocalPartitionService implements PartitionService {
         if (writer != null) {
             writer.getSequenceGaps().forgetRefusals();
         }
+    }
+
+    /** Only an idempotent producer is sure to retry a refused batch, and to keep the order of its records. */
+    private static boolean isIdempotent(List<ProducedBatch> batches) {
+        ByteBuf data = batches.get(0).data();
+        return ProducerTable.hasSequence(data, data.readerIndex());
     }
 
     private void refuseBatches(int topicId, List<ProducedBatch> batches, Status status) {

@@ -26,7 +26,7 @@ record NodeServices(
         Semaphore erasurePermit) {
     static NodeServices createServices(LocalNode node, Disk disk, long diskLimitBytes) {
         LogClock clock = new LogClock(node, disk);
-        FaultDetector faults = new FaultDetector(node);
+        FaultDetector faults = new FaultDetector(node, disk);
         PeerMonitor peers = new PeerMonitor(
                 node,
                 (peerId, pong) -> {

@@ -1,5 +1,7 @@
 package dev.gangway.operators.watermark;
 
+import static dev.gangway.protocol.log.FaultReport.SILENCE_START_TOLERANCE_MS;
+
 import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.JobSpec;
@@ -51,6 +53,9 @@ final class FaultHolds {
         /** The clock at which the watermark stops. */
         long startMs;
 
+        /** The start without what the hold took over from an earlier silence or its {@code RECONNECT}. */
+        long ownStartMs;
+
         long faultBeginMs;
         long expiryMs = NEVER;
         boolean ongoing = true;
@@ -60,12 +65,16 @@ final class FaultHolds {
         /** For a cold start that has {@link #stopped}: from this clock on, it waits only for steady producers. */
         long settledMs = Watermarks.MIN;
 
+        /** Whether the hold is for the one silence that began at {@link #faultBeginMs}, and not for all. */
+        boolean separateSilence;
+
         /** Whether the topic has producers that the partition's reader does not know. */
         boolean irregularProducers;
 
         Hold(Fault fault, long startMs, long faultBeginMs) {
             this.fault = fault;
             this.startMs = startMs;
+            ownStartMs = startMs;
             this.faultBeginMs = faultBeginMs;
         }
     }
@@ -82,13 +91,11 @@ final class FaultHolds {
             hold.expiryMs += hold.expiryMs == NEVER ? 0 : suspendedMs;
         }
         for (Fault fault : FAULTS) {
-            if (report.containsFault(fault) && findOngoingHold(fault) == null) {
-                addHold(
-                        new Hold(
-                                fault,
-                                fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs,
-                                timeMs),
-                        report.legacy());
+            if (fault == Fault.SILENT_NODE && report.separatesSilences()) {
+                observeSilence(report, startMs, timeMs);
+            } else if (report.containsFault(fault) && findOngoingHold(fault) == null) {
+                long holdStartMs = fault == Fault.REFUSAL ? Math.min(startMs, findCreationMs(report, timeMs)) : startMs;
+                addHold(new Hold(fault, holdStartMs, timeMs), report);
             }
         }
         for (Hold hold : holds) {
@@ -100,6 +107,27 @@ final class FaultHolds {
         lastReportMs = timeMs;
     }
 
+    /**
+     * Adds a hold for the report's silence, unless it has one or has expired.
+     */
+    private void observeSilence(FaultReport report, long startMs, long timeMs) {
+        long beginMs = timeMs - report.silenceMs();
+        if (!report.containsFault(Fault.SILENT_NODE) || report.silenceMs() >= source.failoverTimeoutMs()) {
+            return;
+        }
+        for (Hold hold : holds) {
+            if (hold.ongoing
+                    && hold.separateSilence
+                    && Math.abs(hold.faultBeginMs - beginMs) <= SILENCE_START_TOLERANCE_MS) {
+                return;
+            }
+        }
+        Hold hold = new Hold(Fault.SILENT_NODE, Math.min(startMs, beginMs), beginMs);
+        hold.expiryMs = beginMs + source.failoverTimeoutMs();
+        hold.separateSilence = true;
+        addHold(hold, report);
+    }
+
     /** When the refused batch was created. A node that resumes may refuse its backlog for longer than any wait. */
     private long findCreationMs(FaultReport report, long timeMs) {
         long creationMs = timeMs - report.delayMs();
@@ -107,18 +135,27 @@ final class FaultHolds {
     }
 
     /** A fault that ends, explains or prolongs another concerns the same waiting producers, so it takes over its start. */
-    private void addHold(Hold hold, boolean legacy) {
+    private void addHold(Hold hold, FaultReport report) {
+        boolean legacy = report.legacy();
         for (Hold cause : holds) {
             boolean explains = cause.fault == Fault.UNAVAILABLE
                     || (cause.fault == Fault.SILENT_NODE && hold.fault == Fault.RECONNECT);
             // A producer that is waiting to retry may send its backlog to the silent node.
             boolean prolongs = hold.fault == Fault.SILENT_NODE
-                    && (legacy ? cause.fault == Fault.RECONNECT : FAULTS_WITH_ERRORS.contains(cause.fault));
+                    && (legacy
+                            ? cause.fault == Fault.RECONNECT
+                            : FAULTS_WITH_ERRORS.contains(cause.fault)
+                                    || (cause.ongoing && cause.fault == Fault.SILENT_NODE));
             boolean interrupts = !legacy
                     && (cause.fault == Fault.DELAY || cause.fault == Fault.UNAVAILABLE)
                     && INTERRUPTING_FAULTS.contains(hold.fault);
             if ((cause.ongoing && explains) || prolongs || interrupts) {
-                hold.startMs = Math.min(hold.startMs, cause.startMs);
+                // Otherwise recurring silences would pass one start on without end.
+                boolean recurs = report.separatesSilences()
+                        && hold.fault == Fault.SILENT_NODE
+                        && (cause.fault == Fault.RECONNECT || cause.fault == Fault.SILENT_NODE);
+                hold.startMs = Math.min(hold.startMs, recurs ? cause.ownStartMs : cause.startMs);
+                hold.ownStartMs = recurs ? hold.ownStartMs : Math.min(hold.ownStartMs, cause.ownStartMs);
                 hold.irregularProducers |= cause.irregularProducers;
             }
         }
@@ -129,20 +166,54 @@ final class FaultHolds {
         if (hold.fault == Fault.DELAY || hold.fault == Fault.UNAVAILABLE) {
             hold.faultBeginMs = Math.min(hold.faultBeginMs, timeMs - report.delayMs());
         }
-        hold.ongoing = report.ongoing().contains(hold.fault);
+        boolean separatesSilences = hold.fault == Fault.SILENT_NODE && report.separatesSilences();
+        // A report names the shortest silence, so each one that began later has ended.
+        boolean isReplaced = separatesSilences
+                && (!hold.separateSilence
+                        || hold.faultBeginMs > timeMs - report.silenceMs() + SILENCE_START_TOLERANCE_MS);
+        hold.ongoing = report.ongoing().contains(hold.fault) && !isReplaced;
         if (!hold.ongoing) {
             hold.expiryMs = timeMs + computeWaitMs(hold.fault, timeMs - hold.faultBeginMs);
             if (hold.fault == Fault.COLD_START && !report.legacy()) {
                 stopColdStart(hold, timeMs);
             }
-        } else if (hold.fault == Fault.SILENT_NODE) {
+            resumeReconnectWaits(hold, timeMs);
+        } else if (hold.fault == Fault.SILENT_NODE && !separatesSilences) {
             // The leader may have learned of the silence only after another hold began for it.
             hold.startMs = Math.min(hold.startMs, timeMs - report.silenceMs());
+            hold.ownStartMs = hold.startMs;
             long expiryMs = timeMs - report.silenceMs() + source.failoverTimeoutMs();
             hold.expiryMs = hold.expiryMs == NEVER ? expiryMs : Math.max(hold.expiryMs, expiryMs);
         } else if (hold.fault == Fault.OTHER_TOPIC) {
             hold.expiryMs = hold.faultBeginMs + source.failoverTimeoutMs();
         }
+    }
+
+    /** A client cannot reconnect to a silent node, so a wait for that does not elapse during a later silence. */
+    private static boolean interruptsWait(Hold silence, Hold hold) {
+        return silence.separateSilence
+                && hold.fault == Fault.RECONNECT
+                && hold.faultBeginMs <= silence.faultBeginMs
+                && silence.faultBeginMs < hold.expiryMs;
+    }
+
+    private void resumeReconnectWaits(Hold ended, long timeMs) {
+        for (Hold hold : holds) {
+            if (interruptsWait(ended, hold)) {
+                long limitMs = Math.max(hold.expiryMs, hold.faultBeginMs + source.failoverTimeoutMs());
+                hold.expiryMs += Math.min(limitMs - hold.expiryMs, timeMs - ended.faultBeginMs);
+            }
+        }
+    }
+
+    private boolean isInterrupted(Hold hold, long clockMs) {
+        for (int index = 0; index < holds.size(); index++) {
+            Hold silence = holds.get(index);
+            if (silence.ongoing && silence.expiryMs > clockMs && interruptsWait(silence, hold)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The topic has its first record. Its producers and the log's code for them stay slow for longer than the wait. */
@@ -151,6 +222,7 @@ final class FaultHolds {
         hold.faultBeginMs = timeMs;
         hold.settledMs = timeMs + MIN_START_SPREAD_MS;
         hold.startMs = timeMs - source.producerTimeoutMs();
+        hold.ownStartMs = hold.startMs;
         explainedUntilMs = Math.max(explainedUntilMs, timeMs + source.reconnectTimeoutMs());
     }
 
@@ -186,7 +258,7 @@ final class FaultHolds {
             return;
         }
         for (int index = holds.size() - 1; index >= 0; index--) {
-            if (holds.get(index).expiryMs <= clockMs) {
+            if (holds.get(index).expiryMs <= clockMs && !isInterrupted(holds.get(index), clockMs)) {
                 explainedUntilMs = Math.max(explainedUntilMs, holds.remove(index).expiryMs);
             }
         }
@@ -283,10 +355,17 @@ final class FaultHolds {
             output.writeZigzag(hold.startMs);
             output.writeZigzag(hold.faultBeginMs);
             output.writeZigzag(hold.expiryMs);
-            output.writeByte((hold.ongoing ? 1 : 0) | (hold.stopped ? 2 : 0));
+            boolean hasOwnStart = hold.ownStartMs != hold.startMs;
+            output.writeByte((hold.ongoing ? 1 : 0)
+                    | (hold.stopped ? 2 : 0)
+                    | (hasOwnStart ? 4 : 0)
+                    | (hold.separateSilence ? 8 : 0));
             output.writeByte(hold.irregularProducers ? 1 : 0);
             if (hold.stopped) {
                 output.writeZigzag(hold.settledMs);
+            }
+            if (hasOwnStart) {
+                output.writeZigzag(hold.ownStartMs);
             }
         }
     }
@@ -302,6 +381,8 @@ final class FaultHolds {
             hold.stopped = (bits & 2) != 0;
             hold.irregularProducers = input.readByte() != 0;
             hold.settledMs = hold.stopped ? input.readZigzag() : Watermarks.MIN;
+            hold.ownStartMs = (bits & 4) != 0 ? input.readZigzag() : hold.startMs;
+            hold.separateSilence = (bits & 8) != 0;
             holds.add(hold);
         }
     }

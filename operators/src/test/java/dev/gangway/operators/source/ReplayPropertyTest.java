@@ -186,7 +186,8 @@ class ReplayPropertyTest {
                 random.nextInt(4) == 0,
                 random.nextInt(500),
                 random.nextInt(46_000),
-                random.nextInt(4) == 0);
+                random.nextInt(4) == 0,
+                random.nextBoolean());
     }
 
     private static List<byte[]> generateValues(Random random, long baseOffset, long timeMs) {

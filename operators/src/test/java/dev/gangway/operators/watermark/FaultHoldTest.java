@@ -122,6 +122,61 @@ class FaultHoldTest extends PartitionDriver {
         assertFollowsClock();
     }
 
+    private void reportSilence(long silenceStartMs, boolean separatesSilences) {
+        long silenceMs = nowMs + 1 - silenceStartMs;
+        reportFaults(1, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, silenceMs, false, separatesSilences));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2500", "false, 43998"})
+    void expiredSilenceDoesNotLengthenAPauseExceptInRelease040(boolean separatesSilences, long expectedWaitMs) {
+        reportSilence(startMs, separatesSilences);
+        advanceTime(100_000);
+        long pauseMs = nowMs;
+        reportSilence(pauseMs, separatesSilences);
+        advanceTime(1000);
+        reportSilence(startMs, separatesSilences);
+        assertHeldFor(pauseMs, expectedWaitMs);
+        assertFollowsClock();
+    }
+
+    @Test
+    void endOfAShorterSilenceDoesNotEndTheHoldOfALongerOne() {
+        reportSilence(startMs, true);
+        advanceTime(10_000);
+        reportSilence(nowMs, true);
+        advanceTime(1000);
+        reportSilence(startMs, true);
+        assertHeldFor(startMs, startMs + 45_000 - nowMs);
+        assertFollowsClock();
+    }
+
+    @Test
+    void silenceDuringAnotherHoldsFromTheFirst() {
+        reportSilence(startMs, true);
+        advanceTime(40_000);
+        reportSilence(nowMs, true);
+        assertHeldFor(startMs, 44_999);
+        assertFollowsClock();
+    }
+
+    /** A client gets {@code reconnect_timeout} without a silence, and the partition that interrupts that gets its full wait. */
+    @ParameterizedTest
+    @CsvSource({"2500, 7500, 27000", "5000, 2500, 62000"})
+    void recurringPartitionsDelayTheWatermarkWithoutStoppingIt(long cutMs, long gapMs, long expectedStallMs) {
+        long firstAdvanceMs = 0;
+        for (int count = 0; count < 30; count++) {
+            reportSilence(nowMs, true);
+            advanceTime(cutMs - 2);
+            reportFaults(1, new FaultReport(Set.of(), Set.of(RECONNECT), true, 0, 0));
+            for (long endMs = nowMs + gapMs; nowMs < endMs; advanceTime(100)) {
+                firstAdvanceMs = firstAdvanceMs == 0 && watermark.getWatermark() > startMs ? nowMs : firstAdvanceMs;
+            }
+        }
+        assertThat(firstAdvanceMs - startMs).isGreaterThanOrEqualTo(expectedStallMs);
+        assertThat(nowMs - watermark.getWatermark()).isLessThan(expectedStallMs + 2 * (cutMs + gapMs));
+    }
+
     @Test
     void silenceThatIsReportedLateHoldsFromTheLastAnswer() {
         reportPastFaults(1000, LEADER_CHANGE);
@@ -146,7 +201,7 @@ class FaultHoldTest extends PartitionDriver {
         reportPastFaults(700, LEADER_CHANGE);
         advanceTime(500);
         long silenceStartMs = nowMs;
-        reportFaults(300, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, 300, legacy));
+        reportFaults(300, new FaultReport(Set.of(SILENT_NODE), Set.of(), true, 0, 300, legacy, !legacy));
         advanceTime(10_000);
         assertHeldAt(legacy ? silenceStartMs : startMs);
     }
@@ -201,9 +256,9 @@ class FaultHoldTest extends PartitionDriver {
 
     @Test
     void coldStartOfRelease030TrailsTheClockUntilItsEnd() {
-        reportFaults(1, new FaultReport(Set.of(COLD_START), Set.of(), false, 0, 0, true));
+        reportFaults(1, new FaultReport(Set.of(COLD_START), Set.of(), false, 0, 0, true, false));
         advanceTime(10_000);
-        reportFaults(1, new FaultReport(Set.of(), Set.of(), false, 0, 0, true));
+        reportFaults(1, new FaultReport(Set.of(), Set.of(), false, 0, 0, true, false));
         advanceTime(1000);
         assertHeldAt(nowMs - 2000);
     }

@@ -17,6 +17,6 @@ public enum Fault {
     RECONNECT,
     /** The topic has never had a record, so its first producers and the log's code for them are cold. */
     COLD_START,
-    /** Another input topic is unavailable or has a silent node. A producer that writes to both blocks once its buffer is full. */
+    /** Another input topic is unavailable. A producer that writes to both blocks once its buffer is full. */
     OTHER_TOPIC
 }

@@ -7,8 +7,8 @@ import java.util.Set;
  * What a shard's leader knows about its topic's faults. A report replaces the previous one: a fault that it does not
  * list as ongoing has ended.
  *
- * <p>Stored layout, from the lowest bit: ongoing (10 bits), occurred (10), irregularProducers (1), delayMs (15),
- * silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
+ * <p>Stored layout, from the lowest bit: ongoing (9 bits), separatesSilences (1), occurred (10), irregularProducers (1),
+ * delayMs (15), silenceMs (27), and a bit that release 0.3.0 left clear. Longer durations are clamped.
  *
  * @param occurred the faults that ended since the previous report, which may not have listed them
  * @param irregularProducers whether the topic has recently had a producer that omits partitions, which a partition's
@@ -16,6 +16,8 @@ import java.util.Set;
  * @param delayMs the longest known duration of a listed {@code DELAY} or {@code UNAVAILABLE}, or age of a batch with a {@code REFUSAL}
  * @param silenceMs for {@code SILENT_NODE}, the shortest silence of such a node
  * @param legacy whether release 0.3.0 stored the report, which then keeps that release's rules
+ * @param separatesSilences whether each change of the shortest silence is reported, so that its start identifies a
+ *     silence. Reports of release 0.4.0 and earlier have one hold for all silences
  */
 @SuppressWarnings("EnumOrdinal") // The stored form of a fault is its position.
 public record FaultReport(
@@ -24,9 +26,14 @@ public record FaultReport(
         boolean irregularProducers,
         long delayMs,
         long silenceMs,
-        boolean legacy) {
+        boolean legacy,
+        boolean separatesSilences) {
     public static final long MAX_DELAY_MS = Short.MAX_VALUE;
 
+    /** Silences whose starts differ by at most this are the same. Stored reports depend on the value. */
+    public static final long SILENCE_START_TOLERANCE_MS = 300;
+
+    private static final int SEPARATES_SILENCES_SHIFT = 9;
     private static final int OCCURRED_SHIFT = 10;
     private static final int IRREGULAR_SHIFT = 20;
     private static final int DELAY_SHIFT = 21;
@@ -35,7 +42,7 @@ public record FaultReport(
 
     public FaultReport(
             Set<Fault> ongoing, Set<Fault> occurred, boolean irregularProducers, long delayMs, long silenceMs) {
-        this(ongoing, occurred, irregularProducers, delayMs, silenceMs, false);
+        this(ongoing, occurred, irregularProducers, delayMs, silenceMs, false, true);
     }
 
     public boolean containsFault(Fault fault) {
@@ -44,6 +51,7 @@ public record FaultReport(
 
     public long encodeReport() {
         return encodeFaults(ongoing)
+                | (separatesSilences ? 1L : 0L) << SEPARATES_SILENCES_SHIFT
                 | encodeFaults(occurred) << OCCURRED_SHIFT
                 | (irregularProducers ? 1L : 0L) << IRREGULAR_SHIFT
                 | Math.min(delayMs, MAX_DELAY_MS) << DELAY_SHIFT
@@ -58,7 +66,8 @@ public record FaultReport(
                 (bits >>> IRREGULAR_SHIFT & 1) != 0,
                 bits >>> DELAY_SHIFT & MAX_DELAY_MS,
                 bits >>> SILENCE_SHIFT & MAX_SILENCE_MS,
-                bits >= 0);
+                bits >= 0,
+                bits < 0 && (bits >>> SEPARATES_SILENCES_SHIFT & 1) != 0);
     }
 
     private static long encodeFaults(Set<Fault> faults) {

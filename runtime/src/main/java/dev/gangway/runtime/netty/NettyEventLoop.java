@@ -53,6 +53,11 @@ final class NettyEventLoop implements EventLoop {
     }
 
     @Override
+    public long getNetworkNamespaceId() {
+        return NetworkNamespace.readCookie();
+    }
+
+    @Override
     public void executeTask(Runnable task) {
         enqueueTask(thread, thread.inEventLoop() ? new GuardedTask(task) : new TimedTask(task, getNanoTime()));
     }

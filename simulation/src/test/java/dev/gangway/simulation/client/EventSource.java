@@ -93,7 +93,7 @@ public final class EventSource {
         return generateOrderedValue(timeMs - random.nextInt(MAX_DISORDER_MS), activeProducer);
     }
 
-    Value generateOrderedValue(long eventTimeMs, boolean activeProducer) {
+    public Value generateOrderedValue(long eventTimeMs, boolean activeProducer) {
         return new Value(encodeEvent(createEvent(eventTimeMs)), activeProducer);
     }
 
