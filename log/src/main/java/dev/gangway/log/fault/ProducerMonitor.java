@@ -211,6 +211,7 @@ public final class ProducerMonitor {
         }
         return RecordBatches.FAULT_REPORTS_FLAG
                 | RecordBatches.READ_CLOCK_FLAG
+                | RecordBatches.IGNORES_FUTURE_TIMES_FLAG
                 | (covering || dedicated ? RecordBatches.ALL_PARTITIONS_FLAG : 0)
                 | (continuous && producer.continuous ? RecordBatches.CONTINUOUS_PRODUCER_FLAG : 0);
     }

@@ -13,6 +13,7 @@ public final class BatchSummary {
     private int baseSequence;
     private int attributes;
     private int recentRecordCount;
+    private int futureRecordCount;
     private long oldestRecentTimeMs;
     private long newestTimeMs;
     private long newestPastTimeMs;
@@ -32,6 +33,7 @@ public final class BatchSummary {
         this.baseSequence = baseSequence;
         this.attributes = attributes;
         recentRecordCount = 0;
+        futureRecordCount = 0;
         latestTimes.clearTimes();
         oldestRecentTimeMs = appendTimeMs;
         newestTimeMs = Watermarks.MIN;
@@ -41,14 +43,32 @@ public final class BatchSummary {
 
     public void addEventTime(long eventTimeMs, long watermark) {
         if (eventTimeMs >= Math.min(watermark, appendTimeMs - ProducerGaps.LONG_GAP_MS)) {
-            recentRecordCount++;
-            latestTimes.addTime(eventTimeMs);
+            addRecentTime(eventTimeMs);
             oldestRecentTimeMs = Math.min(oldestRecentTimeMs, eventTimeMs);
         }
         newestTimeMs = Math.max(newestTimeMs, Math.min(eventTimeMs, appendTimeMs));
         if (eventTimeMs <= appendTimeMs && eventTimeMs >= watermark) {
             newestPastTimeMs = Math.max(newestPastTimeMs, eventTimeMs);
         }
+    }
+
+    /** A future time says nothing about the producer's delay, so it is among the latest only if the batch has no other. */
+    private void addRecentTime(long eventTimeMs) {
+        boolean isFuture = eventTimeMs > appendTimeMs + ProducerGaps.REGULAR_GAP_MS
+                && hasFlag(RecordBatches.FAULT_REPORTS_FLAG)
+                && hasFlag(RecordBatches.IGNORES_FUTURE_TIMES_FLAG);
+        if (!isFuture && hasOnlyFutureTimes()) {
+            latestTimes.clearTimes();
+        }
+        recentRecordCount++;
+        futureRecordCount += isFuture ? 1 : 0;
+        if (!isFuture || hasOnlyFutureTimes()) {
+            latestTimes.addTime(eventTimeMs);
+        }
+    }
+
+    boolean hasOnlyFutureTimes() {
+        return futureRecordCount > 0 && futureRecordCount == recentRecordCount;
     }
 
     /** Follows the last {@link #addEventTime}. */

@@ -218,6 +218,11 @@ final class ProducerHold {
      */
     void observeBatch(BatchSummary batch, boolean backlog, boolean duringFault) {
         long appendTimeMs = batch.getAppendTimeMs();
+        closeTimeMs = NONE;
+        leaderChangeMs = NONE;
+        if (batch.hasOnlyFutureTimes() && mayBeBehind(appendTimeMs)) {
+            return;
+        }
         long maxPromptAgeMs = findMaxPromptAgeMs(source, batch);
         long previousMs = position.getTimeMs();
         boolean hadBacklog = hasBacklog(appendTimeMs, previousMs);
@@ -229,8 +234,6 @@ final class ProducerHold {
         }
         boolean isIdleGap = estimatedLagMs >= 0 && appendTimeMs - getEstimateMs(appendTimeMs) <= LONG_GAP_MS;
         position.observeBatch(batch, maxPromptAgeMs, isIdleGap);
-        closeTimeMs = NONE;
-        leaderChangeMs = NONE;
         knownByConnection = batch.getBaseSequence() < 0;
         boolean seemsIdle = seemsIdle(batch);
         if (seemsIdle && deferredBatchCount + 1 < EventTimeWindow.MIN_QUORUM_COUNT) {
@@ -248,6 +251,12 @@ final class ProducerHold {
             updateBacklog(batch, backlog, hasBacklog(appendTimeMs, previousMs));
         }
         updateEstimate(batch, position.getTimeMs() > previousMs, duringFault);
+    }
+
+    /** False after {@code producer_timeout}, since a producer with a fast clock sends only future times. */
+    private boolean mayBeBehind(long appendTimeMs) {
+        long gapMs = appendTimeMs - lastAppendMs;
+        return isSteady() && (!position.isCurrent() || gapMs > LONG_GAP_MS) && gapMs <= source.producerTimeoutMs();
     }
 
     /**

@@ -167,6 +167,8 @@ class ReplayPropertyTest {
                 boolean hasReadClock = log.size() >= upgradeIndex + 300;
                 readClockMs = Math.max(readClockMs, clockMs - (hasReadClock ? random.nextInt(40) : 0));
                 InputBatches.addFlags(batch, hasReadClock ? RecordBatches.READ_CLOCK_FLAG : 0);
+                InputBatches.addFlags(
+                        batch, log.size() >= upgradeIndex + 600 ? RecordBatches.IGNORES_FUTURE_TIMES_FLAG : 0);
                 batch.setLong(RecordBatches.BASE_TIMESTAMP_OFFSET, readClockMs);
                 offset += values.size();
                 log.add(new Entry(clockMs, offset, batch, null));

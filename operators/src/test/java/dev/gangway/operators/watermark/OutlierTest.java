@@ -85,6 +85,36 @@ class OutlierTest extends PartitionDriver {
         assertRecovers();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "5, false", "100, false", "1, true", "100, true"})
+    void majorityOfFutureTimesEndsNoHoldExceptInRelease040(int batchSize, boolean release040) {
+        releaseFlags &= release040 ? ~RecordBatches.IGNORES_FUTURE_TIMES_FLAG : -1;
+        for (int round = 0; round < 20; round++) {
+            produceFreshEvents(2000, 10);
+            scheduleMs = nowMs;
+            advanceTime(1000);
+            while (scheduleMs < nowMs) {
+                advanceTime(batchSize);
+                appendEvents(
+                        LongStream.generate(() -> random.nextInt(100) < 60 ? scheduleMs + 3000 : generateTimeMs(0, 0))
+                                .limit(batchSize)
+                                .toArray());
+            }
+        }
+        assertThat(lateRegularCount > 0).isEqualTo(release040);
+    }
+
+    @Test
+    void pauseOfAProducerWithAFastClockHoldsForAtMostProducerTimeout() {
+        produceFreshEvents(2000, 10);
+        advanceTime(300);
+        for (int count = 0; count < 180; count++) {
+            appendEvents(nowMs + 3000);
+            advanceTime(10);
+        }
+        assertFollowsClock();
+    }
+
     @Test
     void producerThatSendsEachEventAgainLaterCatchesUp() {
         produceFreshEvents(2000, 10);

@@ -20,7 +20,8 @@ abstract class PartitionDriver {
     long producerId = 7;
     int baseSequence = 1;
     int flags = RecordBatches.ALL_PARTITIONS_FLAG;
-    int releaseFlags = RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.READ_CLOCK_FLAG;
+    int releaseFlags =
+            RecordBatches.FAULT_REPORTS_FLAG | RecordBatches.READ_CLOCK_FLAG | RecordBatches.IGNORES_FUTURE_TIMES_FLAG;
     boolean irregularProducers;
     long newestMs;
     int lateCount;

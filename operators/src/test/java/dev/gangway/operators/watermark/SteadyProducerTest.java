@@ -9,6 +9,7 @@ import dev.gangway.operators.watermark.TrafficModel.Partitioner;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.protocol.log.ProducerGaps;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,17 @@ class SteadyProducerTest extends PartitionDriver {
     void modelledFaultMakesNothingLate(int partitionCount, Fault fault) {
         TrafficModel model = new TrafficModel(Partitioner.HASH, 50_000, partitionCount, 4, fault, 1000);
         assertThat(model.runTraffic(5000).lateShare()).isZero();
+    }
+
+    @Test
+    void slowdownOfAContinuousProducerMakesNothingLate() throws Exception {
+        TrafficModel model = new TrafficModel(Partitioner.HASH, 2500, 48, 1, Fault.SLOWDOWN, 1000);
+        KnownIssue.expectFailure(
+                "F71",
+                "lateShare",
+                () -> assertThat(model.runTraffic(10_000).lateShare())
+                        .as("lateShare")
+                        .isZero());
     }
 
     @ParameterizedTest

@@ -52,6 +52,12 @@ public final class RecordBatches {
      */
     public static final int READ_CLOCK_FLAG = 0x2000;
 
+    /**
+     * Set on every batch since release 0.5.0, and valid only with {@link #FAULT_REPORTS_FLAG}: an event time that is far
+     * after the append time does not show that its producer has caught up.
+     */
+    public static final int IGNORES_FUTURE_TIMES_FLAG = 0x1000;
+
     /** The attribute bits that only the leader sets. Releases 0.1.0 and 0.2.0 gave 0x2000 and 0x1000 other meanings. */
     public static final int LEADER_FLAGS = 0x7c00;
 

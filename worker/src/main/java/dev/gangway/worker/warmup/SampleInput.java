@@ -64,6 +64,7 @@ final class SampleInput {
                                 index + RecordBatches.ATTRIBUTES_OFFSET,
                                 RecordBatches.FAULT_REPORTS_FLAG
                                         | RecordBatches.READ_CLOCK_FLAG
+                                        | RecordBatches.IGNORES_FUTURE_TIMES_FLAG
                                         | (producerId == 0 ? 0 : RecordBatches.ALL_PARTITIONS_FLAG))
                         .setLong(index + RecordBatches.PRODUCER_ID_OFFSET, producerId)
                         .setInt(index + RecordBatches.BASE_SEQUENCE_OFFSET, partitionSequences[producerId]);
