@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicCommandsTest {
+    private static final NodeMessage.Origin ORIGIN = new NodeMessage.Origin(1, Long.MAX_VALUE, -1);
     private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 4, 3);
     private long requestCount;
 
@@ -53,7 +54,7 @@ class TopicCommandsTest {
 
     /** A refusal of a topic change carries a number that covers every subject. */
     private long fetchChangeNumber() {
-        return sendRequest(id -> new NodeMessage.DeleteTopic(id, 0, "")).changeNumber();
+        return sendRequest(id -> new NodeMessage.DeleteTopic(id, 0, ORIGIN, "")).changeNumber();
     }
 
     @Test
@@ -67,8 +68,8 @@ class TopicCommandsTest {
                 .get(0)
                 .id();
         long number = fetchChangeNumber();
-        LongFunction<NodeMessage> commit = id ->
-                new NodeMessage.CommitOffsets(id, number, "group", List.of(new ConsumerOffset(topicId, 0, id, "")));
+        LongFunction<NodeMessage> commit = id -> new NodeMessage.CommitOffsets(
+                id, number, ORIGIN, "group", List.of(new ConsumerOffset(topicId, 0, id, "")));
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
         assertThat(sendRequest("log-1", commit).status()).isEqualTo(Reply.Status.OK);
         createTopic("other", 1, null);
@@ -77,7 +78,7 @@ class TopicCommandsTest {
         assertThat(sendRequest(id -> new NodeMessage.DeleteGroup(id, number, "group"))
                         .status())
                 .isEqualTo(Reply.Status.STALE);
-        assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, number, "other"))
+        assertThat(sendRequest(id -> new NodeMessage.DeleteTopic(id, number, ORIGIN, "other"))
                         .status())
                 .isEqualTo(Reply.Status.STALE);
         cluster.getLeaderHost().killProcess();
@@ -162,10 +163,14 @@ class TopicCommandsTest {
         ConsumerOffset first = new ConsumerOffset(topicId, 0, 5, "");
         ConsumerOffset second = new ConsumerOffset(topicId, 1, 9, "text");
         sendRequest(id -> new NodeMessage.CommitOffsets(
-                id, fetchChangeNumber(), "group", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
-        sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), "group", List.of(second)));
+                id, fetchChangeNumber(), ORIGIN, "group", List.of(first, new ConsumerOffset(topicId, 1, 7, ""))));
+        sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, "group", List.of(second)));
         assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(
-                                id, fetchChangeNumber(), "group", List.of(new ConsumerOffset(topicId, 2, 1, ""))))
+                                id,
+                                fetchChangeNumber(),
+                                ORIGIN,
+                                "group",
+                                List.of(new ConsumerOffset(topicId, 2, 1, ""))))
                         .status())
                 .isEqualTo(Reply.Status.NOT_FOUND);
 
@@ -173,7 +178,7 @@ class TopicCommandsTest {
         cluster.runForMs(2_000);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .containsExactly(first, second);
-        sendRequest(id -> new NodeMessage.DeleteTopic(id, fetchChangeNumber(), "topic"));
+        sendRequest(id -> new NodeMessage.DeleteTopic(id, fetchChangeNumber(), ORIGIN, "topic"));
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group")).offsets())
                 .isEmpty();
     }
@@ -222,7 +227,7 @@ class TopicCommandsTest {
     }
 
     private void commitOffsets(String group, List<ConsumerOffset> offsets) {
-        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), group, offsets))
+        assertThat(sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, group, offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
     }
@@ -301,7 +306,7 @@ class TopicCommandsTest {
     void incompleteMessageClosesOnlyItsConnection() {
         cluster.submitJob("job", 1);
         cluster.logNodes.get("log-0").sendMessage(new NodeMessage.LogHeartbeat(0, 0, 0, null, null, null, null, 0));
-        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, null, List.of()));
+        cluster.logNodes.get("log-1").sendMessage(new NodeMessage.CommitOffsets(1, 0, ORIGIN, null, List.of()));
         cluster.runForMs(500);
         cluster.waitUntilRunning("job", job -> job.attempt() == 1, 1);
         assertThat(cluster.getClusterStatus().nodes()).allMatch(NodeStatus::alive);

@@ -124,6 +124,55 @@ class KafkaEndpointFaultTest {
         assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
     }
 
+    /** The log cannot tell a request that the network has delayed from one that is sent late. */
+    @ParameterizedTest(name = "nodeIndex={0}")
+    @ValueSource(ints = {0, 2})
+    void deletionThatArrivesAfterItsRepetitionSparesTheRecreatedTopic(int nodeIndex) {
+        Client delayed = new Client(2);
+        var deletion = new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC));
+        new Client(nodeIndex).callNode(deletion, DeleteTopicsResponseData.class);
+        fixture.createTopic(TOPIC);
+
+        delayed.sendRequest(deletion);
+        fixture.runForSeconds(2);
+
+        assertThat(fixture.listTopicNames()).containsExactly(TOPIC);
+        assertThat(delayed.closed).isTrue();
+        Client reconnected = new Client(2);
+        for (int count = 0; count < 2; count++) {
+            reconnected.callNode(deletion, DeleteTopicsResponseData.class);
+            assertThat(fixture.listTopicNames()).isEmpty();
+            fixture.createTopic(TOPIC);
+        }
+    }
+
+    @Test
+    void commitThatArrivesAfterItsRepetitionDoesNotReplaceALaterOne() {
+        int nodeIndex = findGroupNode(0);
+        Client delayed = new Client(nodeIndex);
+        commitOffset(delayed, 100);
+        fixture.runForSeconds(1);
+        Client next = new Client(nodeIndex);
+        commitOffset(next, 200);
+        commitOffset(next, 300);
+
+        delayed.sendRequest(createCommit(200));
+        fixture.runForSeconds(2);
+
+        assertThat(fetchOffset(next)).isEqualTo(300);
+        assertThat(delayed.closed).isTrue();
+    }
+
+    private long fetchOffset(Client client) {
+        var fetch = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(null);
+        return client.callNode(fetch, OffsetFetchResponseData.class)
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0)
+                .committedOffset();
+    }
+
     @ParameterizedTest(name = "paused={0}")
     @ValueSource(booleans = {true, false})
     void abandonedCommitDoesNotReplaceALaterOne(boolean paused) {
@@ -146,14 +195,7 @@ class KafkaEndpointFaultTest {
         network.healAllLinks();
         fixture.runForSeconds(5);
 
-        var fetch = new OffsetFetchRequestData().setGroupId(GROUP).setTopics(null);
-        assertThat(next.callNode(fetch, OffsetFetchResponseData.class)
-                        .topics()
-                        .get(0)
-                        .partitions()
-                        .get(0)
-                        .committedOffset())
-                .isEqualTo(300);
+        assertThat(fetchOffset(next)).isEqualTo(300);
         commitOffset(new Client(firstIndex), 400);
     }
 

@@ -1,8 +1,11 @@
 package dev.gangway.coordinator.topic;
 
+import dev.gangway.coordinator.clock.LeaderClock;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Refuses a forwarded change if its subject was changed through another node after the sender had last looked.
@@ -23,14 +26,18 @@ final class ChangeFence {
     private final Map<String, LastChange> changesBySubject = new LinkedHashMap<>();
     private long oldestNumber;
     private long changeNumber;
+    private final LongSupplier numberClock;
 
-    /** {@code firstNumber} is positive and random, so that no number of another term is valid. */
-    ChangeFence(long firstNumber) {
+    /** {@code firstNumber} is positive and random, so that no number of another term is valid. Numbers follow the microseconds of {@code clock}. */
+    ChangeFence(long firstNumber, LeaderClock clock) {
+        long startNs = clock.getNanoTime();
+        numberClock = () -> firstNumber + TimeUnit.NANOSECONDS.toMicros(clock.getNanoTime() - startNs);
         oldestNumber = firstNumber;
         changeNumber = firstNumber;
     }
 
     long getChangeNumber() {
+        changeNumber = Math.max(changeNumber, numberClock.getAsLong());
         return changeNumber;
     }
 
@@ -39,7 +46,8 @@ final class ChangeFence {
     }
 
     void recordChange(String subject, long incarnation) {
-        LastChange change = new LastChange(++changeNumber, incarnation, findForeignNumber(subject, incarnation));
+        changeNumber = getChangeNumber() + 1;
+        LastChange change = new LastChange(changeNumber, incarnation, findForeignNumber(subject, incarnation));
         changesBySubject.remove(subject);
         changesBySubject.put(subject, change);
         if (changesBySubject.size() > MAX_SUBJECT_COUNT) {

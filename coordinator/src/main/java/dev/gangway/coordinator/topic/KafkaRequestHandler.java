@@ -43,13 +43,14 @@ public final class KafkaRequestHandler {
     private final MetadataStore store;
     private final TopicLimit topicLimit;
     private final ChangeFence fence;
+    private final RepeatedRequests repeatedRequests = new RepeatedRequests();
     private List<Integer> knownTopicIds;
 
     public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
         this.clock = clock;
         this.store = store;
         this.topicLimit = topicLimit;
-        fence = new ChangeFence(random.nextLong(1, Long.MAX_VALUE / 2));
+        fence = new ChangeFence(random.nextLong(1, Long.MAX_VALUE / 2), clock);
         knownTopicIds = listTopicIds();
     }
 
@@ -58,14 +59,14 @@ public final class KafkaRequestHandler {
         if (message instanceof NodeMessage.CreateTopic request) {
             changeTopics(session, request.requestId(), request.changeNumber(), () -> createTopic(request));
         } else if (message instanceof NodeMessage.DeleteTopic request) {
-            changeTopics(session, request.requestId(), request.changeNumber(), () -> deleteTopic(request));
+            changeTopics(session, request.requestId(), request.changeNumber(), () -> deleteTopic(session, request));
         } else if (message instanceof NodeMessage.CommitOffsets request) {
             executeChange(
                     session,
                     request.requestId(),
                     request.changeNumber(),
                     request.consumerGroup(),
-                    () -> commitOffsets(request));
+                    () -> commitOffsets(session, request));
         } else if (message instanceof NodeMessage.FetchOffsets request) {
             long changeNumber = fence.getChangeNumber();
             executeRequest(session, request.requestId(), List::of, () -> fetchOffsets(request, changeNumber));
@@ -128,6 +129,8 @@ public final class KafkaRequestHandler {
                 throw new AdminException(Kind.UNAVAILABLE, "the metadata log is backlogged");
             }
             store.proposeChanges(decision.get(), () -> session.sendMessage(result.get()));
+        } catch (SupersededException e) {
+            session.sendMessage(new Reply(requestId, Reply.Status.SUPERSEDED, "", List.of()));
         } catch (RuntimeException failure) {
             AdminException e = RequestFailures.convertFailure(failure);
             Reply.Status status =
@@ -139,6 +142,17 @@ public final class KafkaRequestHandler {
                     };
             session.sendMessage(new Reply(requestId, status, e.getError().message(), List.of()));
         }
+    }
+
+    private void requireNoRepetition(
+            LogSession session, NodeMessage.Origin origin, List<? extends RepeatedRequests.Subject> subjects) {
+        if (!repeatedRequests.admitRequest(subjects, session.getIncarnation(), origin, fence.getChangeNumber())) {
+            throw new SupersededException();
+        }
+    }
+
+    private static final class SupersededException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
     }
 
     private List<Change> createTopic(NodeMessage.CreateTopic request) {
@@ -157,7 +171,8 @@ public final class KafkaRequestHandler {
         return request.validateOnly() ? List.of() : transaction.getChanges();
     }
 
-    private List<Change> deleteTopic(NodeMessage.DeleteTopic request) {
+    private List<Change> deleteTopic(LogSession session, NodeMessage.DeleteTopic request) {
+        requireNoRepetition(session, request.origin(), List.of(new RepeatedRequests.TopicDeletion(request.name())));
         Transaction transaction = store.beginTransaction();
         try {
             TopicOperations.deleteTopic(transaction, request.name());
@@ -170,12 +185,13 @@ public final class KafkaRequestHandler {
         return transaction.getChanges();
     }
 
-    private List<Change> commitOffsets(NodeMessage.CommitOffsets request) {
+    private List<Change> commitOffsets(LogSession session, NodeMessage.CommitOffsets request) {
         if (request.consumerGroup().length() > ConsumerOffset.MAX_GROUP_ID_LENGTH) {
             throw new AdminException(
                     Kind.INVALID, "a group id has at most " + ConsumerOffset.MAX_GROUP_ID_LENGTH + " characters");
         }
         request.offsets().forEach(this::validateOffset);
+        requireNoRepetition(session, request.origin(), RepeatedRequests.listSubjects(request));
         if (request.offsets().isEmpty()) {
             return List.of();
         }

@@ -163,7 +163,9 @@ public sealed interface CoordinatorMessage {
             INVALID,
             UNAVAILABLE,
             /** The subject has changed since the request's change number. Nothing was changed. */
-            STALE
+            STALE,
+            /** The client may have repeated the request on another connection. Nothing was changed. */
+            SUPERSEDED
         }
     }
 }

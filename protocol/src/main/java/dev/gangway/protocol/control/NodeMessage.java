@@ -224,10 +224,19 @@ public sealed interface NodeMessage {
             boolean validateOnly)
             implements NodeMessage {}
 
-    record DeleteTopic(long requestId, long changeNumber, String name) implements NodeMessage {}
+    /**
+     * The client connection on which a change arrived.
+     *
+     * @param openedNumber at most the change number at the time when it was accepted
+     * @param generation of the committing group member, or -1
+     */
+    record Origin(long connectionId, long openedNumber, int generation) {}
+
+    record DeleteTopic(long requestId, long changeNumber, Origin origin, String name) implements NodeMessage {}
 
     /** Without offsets, it only checks {@code changeNumber}. */
-    record CommitOffsets(long requestId, long changeNumber, String consumerGroup, List<ConsumerOffset> offsets)
+    record CommitOffsets(
+            long requestId, long changeNumber, Origin origin, String consumerGroup, List<ConsumerOffset> offsets)
             implements NodeMessage {}
 
     record FetchOffsets(long requestId, String consumerGroup) implements NodeMessage {}

@@ -117,7 +117,11 @@ public final class TopicAdminHandler {
                         if (topic == null && !requested.topicId().equals(Uuid.ZERO_UUID)) {
                             throw Errors.UNKNOWN_TOPIC_ID.exception();
                         }
-                        return (requestId, changeNumber) -> new NodeMessage.DeleteTopic(requestId, changeNumber, name);
+                        return (requestId, changeNumber) -> new NodeMessage.DeleteTopic(
+                                requestId,
+                                changeNumber,
+                                request.createOrigin(changeNumber, loop.getNanoTime(), -1),
+                                name);
                     },
                     () -> views.getView().findTopic(name) == null,
                     error -> {
@@ -163,6 +167,9 @@ public final class TopicAdminHandler {
     private void forwardChange(
             KafkaRequest<?> request, ChangeFactory factory, long changeNumber, Consumer<Reply> callback) {
         service.requestCoordinator(requestId -> factory.createMessage(requestId, changeNumber), reply -> {
+            if (reply.status() == Reply.Status.SUPERSEDED) {
+                request.closeConnection();
+            }
             if (reply.status() != Reply.Status.STALE) {
                 callback.accept(reply);
                 return;
@@ -232,7 +239,7 @@ public final class TopicAdminHandler {
             case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID -> Errors.INVALID_REQUEST;
-            case UNAVAILABLE, STALE -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
+            case UNAVAILABLE, STALE, SUPERSEDED -> Errors.NOT_CONTROLLER; // Admin clients retry this one.
         };
     }
 

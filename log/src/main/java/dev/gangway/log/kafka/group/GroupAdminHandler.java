@@ -183,7 +183,7 @@ public final class GroupAdminHandler {
             case NOT_FOUND -> Errors.GROUP_ID_NOT_FOUND;
             case ALREADY_EXISTS -> Errors.NON_EMPTY_GROUP;
             case INVALID -> Errors.INVALID_GROUP_ID;
-            case UNAVAILABLE, STALE -> Errors.COORDINATOR_NOT_AVAILABLE;
+            case UNAVAILABLE, STALE, SUPERSEDED -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

@@ -103,16 +103,7 @@ public final class GroupRegistry {
             } else if (loaded.group.getState() == GroupState.DEAD) {
                 retry.run();
             } else {
-                onGroup.accept(
-                        loaded.group,
-                        (factory, callback) -> sendChange(loaded, factory, reply -> {
-                            if (reply.status() == Reply.Status.STALE) {
-                                dropGroup(loaded);
-                                retry.run();
-                            } else {
-                                callback.accept(reply);
-                            }
-                        }));
+                onGroup.accept(loaded.group, new ChangeSender(request, loaded, retry));
             }
         });
         lookUpGroup(request, groupId, new Lookup(confirm, onError));
@@ -163,8 +154,8 @@ public final class GroupRegistry {
     /** This node may have missed a topology in which another one served the group. */
     private void validateGroup(LoadedGroup loaded) {
         ClusterView view = views.getView();
-        ChangeFactory check = (requestId, changeNumber) ->
-                new NodeMessage.CommitOffsets(requestId, changeNumber, loaded.id, List.of());
+        ChangeFactory check = (requestId, changeNumber) -> new NodeMessage.CommitOffsets(
+                requestId, changeNumber, new NodeMessage.Origin(0, changeNumber, -1), loaded.id, List.of());
         sendChange(loaded, check, reply -> {
             if (reply.status() == Reply.Status.STALE || loaded.group.getState() == GroupState.DEAD) {
                 dropGroup(loaded);
@@ -242,8 +233,31 @@ public final class GroupRegistry {
     }
 
     /** Sends one change of a group to the coordinator. */
-    interface ChangeSender {
-        void sendChange(ChangeFactory factory, Consumer<Reply> callback);
+    final class ChangeSender {
+        private final KafkaRequest<?> request;
+        private final LoadedGroup loaded;
+        private final Runnable retry;
+
+        private ChangeSender(KafkaRequest<?> request, LoadedGroup loaded, Runnable retry) {
+            this.request = request;
+            this.loaded = loaded;
+            this.retry = retry;
+        }
+
+        NodeMessage.Origin createOrigin(int generation) {
+            return request.createOrigin(loaded.changeNumber, loaded.loadNs, generation);
+        }
+
+        void sendChange(ChangeFactory factory, Consumer<Reply> callback) {
+            GroupRegistry.this.sendChange(loaded, factory, reply -> {
+                if (reply.status() == Reply.Status.STALE) {
+                    dropGroup(loaded);
+                    retry.run();
+                } else {
+                    callback.accept(reply);
+                }
+            });
+        }
     }
 
     private record Lookup(Consumer<LoadedGroup> onGroup, Consumer<Errors> onError) {}

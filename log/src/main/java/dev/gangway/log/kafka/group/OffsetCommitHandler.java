@@ -86,9 +86,14 @@ public final class OffsetCommitHandler {
             return;
         }
         String groupId = request.getBody().groupId();
+        NodeMessage.Origin origin = sender.createOrigin(request.getBody().generationIdOrMemberEpoch());
         sender.sendChange(
-                (requestId, changeNumber) -> new NodeMessage.CommitOffsets(requestId, changeNumber, groupId, offsets),
+                (requestId, changeNumber) ->
+                        new NodeMessage.CommitOffsets(requestId, changeNumber, origin, groupId, offsets),
                 reply -> {
+                    if (reply.status() == Reply.Status.SUPERSEDED) {
+                        request.closeConnection();
+                    }
                     acceptedResults.forEach(result -> result.setErrorCode(
                             convertCommitStatus(reply.status()).code()));
                     request.sendResponse(response);
@@ -100,7 +105,7 @@ public final class OffsetCommitHandler {
             case OK -> Errors.NONE;
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID, ALREADY_EXISTS -> Errors.INVALID_COMMIT_OFFSET_SIZE;
-            case UNAVAILABLE, STALE -> Errors.COORDINATOR_NOT_AVAILABLE;
+            case UNAVAILABLE, STALE, SUPERSEDED -> Errors.COORDINATOR_NOT_AVAILABLE;
         };
     }
 }

@@ -50,6 +50,7 @@ final class KafkaConnection implements Connection.Listener {
     private List<LogNodeInfo> liveNodes = List.of();
     private long waitingBytes;
     private long runningBytes;
+    private final long acceptedNs;
     private long confirmedOpenNs;
     private boolean processing;
     private boolean pollScheduled;
@@ -72,6 +73,7 @@ final class KafkaConnection implements Connection.Listener {
         this.apis = apis;
         this.responses = responses;
         this.closeListener = closeListener;
+        acceptedNs = environment.loop().getNanoTime();
         // A node that resumes from a pause accepts connections that their clients have closed since.
         confirmedOpenNs = environment.loop().getNanoTime() - Long.MAX_VALUE / 2;
         requestAccount = requests.openAccount(() -> {
@@ -132,6 +134,10 @@ final class KafkaConnection implements Connection.Listener {
         boolean lost = !liveNodes.equals(currentLiveNodes) && !currentLiveNodes.containsAll(liveNodes);
         liveNodes = currentLiveNodes;
         return lost;
+    }
+
+    long getAcceptedNs() {
+        return acceptedNs;
     }
 
     long getId() {

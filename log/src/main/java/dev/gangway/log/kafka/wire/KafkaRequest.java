@@ -1,11 +1,13 @@
 package dev.gangway.log.kafka.wire;
 
 import dev.gangway.protocol.cluster.LogNodeInfo;
+import dev.gangway.protocol.control.NodeMessage;
 import dev.gangway.runtime.Permissions;
 import dev.gangway.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -102,7 +104,16 @@ public final class KafkaRequest<T extends ApiMessage> {
         connection.processRequests();
     }
 
-    /** The only way to report an error to a client that expects no response. */
+    /**
+     * Change numbers count microseconds, and {@code changeNumber} was current at or before {@code receivedNs}. A client
+     * sends its changes after the answer to its ApiVersions request, so after the connection was accepted.
+     */
+    public NodeMessage.Origin createOrigin(long changeNumber, long receivedNs, int generation) {
+        long openedNumber = changeNumber + TimeUnit.NANOSECONDS.toMicros(connection.getAcceptedNs() - receivedNs);
+        return new NodeMessage.Origin(connection.getId(), openedNumber, generation);
+    }
+
+    /** Also drops the client's later requests. It is the only way to report an error to a client that expects no response. */
     public void closeConnection() {
         connection.abortConnection();
     }
