@@ -14,6 +14,7 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -123,6 +124,23 @@ class TopicRetentionTest {
         cluster.runForMs(10_000);
         assertThat(countRecords(INPUT_TOPIC, 0)).isEqualTo(3_000);
         assertThat(countRecords(INPUT_TOPIC, 2)).isZero();
+    }
+
+    @Test
+    void topicLimitBelowOneSegmentAppliesToAllShardsTogether() throws Exception {
+        cluster.produceBatches(0, 30);
+        cluster.produceBatches(2, 30);
+        cluster.produceBatches(0, 30);
+        cluster.produceBatches(2, 30);
+        setInputLimits(40L * BATCH_BYTES, UNLIMITED);
+        cluster.runForMs(10_000);
+        long recordCount = countRecords(INPUT_TOPIC, 0) + countRecords(INPUT_TOPIC, 2);
+
+        assertThat(recordCount).isGreaterThanOrEqualTo(40);
+        KnownIssue.expectFailure(
+                "size limit",
+                "retained records",
+                () -> assertThat(recordCount).as("retained records").isLessThanOrEqualTo(45));
     }
 
     @Test

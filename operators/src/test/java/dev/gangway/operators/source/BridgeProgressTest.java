@@ -9,6 +9,7 @@ import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.log.ProgressHeader;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.protocol.log.WatermarkHold;
+import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -65,6 +66,34 @@ class BridgeProgressTest {
         readBatch(NOW + 1, createRecord(NOW, null));
         reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + OUTAGE_MS);
         assertThat(reader.getWatermark()).isEqualTo(NOW + OUTAGE_MS - DISORDER_MS);
+    }
+
+    @Test
+    void idlePartitionFollowsTheClockAfterTheProducersHaveMoved() throws Exception {
+        startReader(JobSpec.Mode.LIVE);
+        readBatch(NOW, createRecord(null, NOW));
+        PartitionReader idleReader = reader;
+        reader = source.startReader(1, 0, 0);
+        readBatch(NOW, createRecord(null, NOW));
+        readBatch(NOW + 1, createRecord(NOW, null));
+        idleReader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + OUTAGE_MS);
+
+        KnownIssue.expectFailure(
+                "idle partition after an import",
+                "idle watermark",
+                () -> assertThat(idleReader.getWatermark()).as("idle watermark").isGreaterThan(NOW));
+    }
+
+    @Test
+    void idlePartitionOfAStockBridgeStopsNoResults() throws Exception {
+        startReader(JobSpec.Mode.BRIDGED);
+        readBatch(NOW, createRecord(NOW, null));
+        reader.readBatches(Unpooled.EMPTY_BUFFER, List.of(), NOW + OUTAGE_MS);
+
+        KnownIssue.expectFailure(
+                "K36",
+                "idle watermark",
+                () -> assertThat(reader.getWatermark()).as("idle watermark").isGreaterThan(NOW));
     }
 
     @Test
