@@ -219,7 +219,7 @@ class ProducerTest {
         LogRequest request = new LogRequest.ResolveOffsets(1, 1, INPUT_TOPIC, 0, new int[] {0, 1}, timeMs);
         LogResponse.Offsets offsets = (LogResponse.Offsets)
                 cluster.sendRequest(1, request, Unpooled.EMPTY_BUFFER).response();
-        assertThat(offsets.offsets()).containsExactly(50, 0);
+        assertThat(offsets.offsets()).containsExactly(49, 0);
         assertThat(offsets.endOffsets()).containsExactly(150, 0);
     }
 

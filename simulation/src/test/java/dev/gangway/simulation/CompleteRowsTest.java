@@ -4,6 +4,7 @@ import static dev.gangway.protocol.job.JobSpec.Source.EARLIEST;
 import static dev.gangway.simulation.CountingFixture.createJob;
 import static dev.gangway.simulation.CountingFixture.createWindow;
 import static dev.gangway.simulation.CountingFixture.findFirstRowTime;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.gangway.protocol.admin.AdminRequest;
@@ -11,10 +12,17 @@ import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.JobSpec.Mode;
+import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.log.ProgressHeader;
+import dev.gangway.testsupport.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -260,5 +268,149 @@ class CompleteRowsTest {
                 .containsAll(
                         fixture.recountRows("card", status.coverage().get(0).untilMs() - 1));
         assertThat(fixture.recountRows("card", EARLIEST)).containsAll(rows);
+    }
+
+    /** Each of 20 ids recurs every 460 ms with a new event time, for longer than any read-back. */
+    private void startRecurringIds() {
+        int[] sendCount = {0};
+        fixture.startSending(() -> {
+            int id = sendCount[0]++ % 20;
+            fixture.sendCopy(new CountingFixture.Event(id, id % 3, id % 3, fixture.getTimeMs()));
+        });
+    }
+
+    private void assertRowsOfReference(String topic) {
+        List<String> rows = fixture.readRows(topic);
+        long firstRowMs = findFirstRowTime(rows);
+        assertThat(rows)
+                .containsExactlyElementsOf(fixture.readRows("cards").stream()
+                        .filter(row -> findFirstRowTime(List.of(row)) >= firstRowMs)
+                        .toList());
+    }
+
+    /** A job, a stage and a continued backfill start at random times, and a worker or a coordinator is killed meanwhile. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void readersThatStartAmidRecurringIdsPickTheSameCanonicalCopies(int seed) {
+        Random random = new Random(seed);
+        fixture.submitJob(createLiveJob(CARDS));
+        startRecurringIds();
+        base.simulator.runFor(Duration.ofMillis(random.nextInt(78_000, 84_000)));
+        JobSpec.Window window = createWindow("card", "other");
+        if (seed % 2 == 0) {
+            fixture.submitJob(createJob("other", null, Mode.LIVE, JobSpec.Source.LATEST, window));
+        } else {
+            fixture.submitJob(createJob("other", null, Mode.BACKFILL, EARLIEST, window));
+            fixture.waitForJob("other", job -> job.state() == JobState.FINISHED);
+            fixture.updateJob(createJob("other", null, Mode.LIVE, EARLIEST, window));
+        }
+        fixture.updateJob(createLiveJob(CARDS, createWindow("card", "added")));
+        base.simulator.runFor(Duration.ofMillis(random.nextInt(200)));
+        (seed > 2 ? base.cluster.getWorkers() : base.cluster.getCoordinators())
+                .get(random.nextInt(2))
+                .restartProcess();
+        base.runForSeconds(10);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        assertRowsOfReference("added");
+        assertRowsOfReference("other");
+        assertThat(base.getJob("job").coverage()).isEmpty();
+    }
+
+    @Test
+    void jobThatStartsAmidRecurringIdsReportsTheirDeletedCopies() {
+        startRecurringIds();
+        deleteOldInput();
+        fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        base.runForSeconds(20);
+        assertThat(base.getJob("job").coverage())
+                .anyMatch(limit -> limit.detail().contains("may differ from those of a job that ran all along"));
+    }
+
+    /** After a pause of the log, the producer sends its backlog in order, at 109% of the event rate. */
+    @Test
+    void readersThatStartInABacklogHoldTheWatermarkForIt() {
+        UnaryOperator<JobSpec> extendTimeout = job -> job.replaceSource(
+                new SourceBuilder(job.source()).setFailoverTimeoutMs(15_000).buildSource());
+        fixture.submitJob(extendTimeout.apply(createLiveJob(CARDS)));
+        long[] nextTimeMs = {fixture.getTimeMs()};
+        boolean[] paused = {false};
+        fixture.startSending(() -> {
+            if (!paused[0]) {
+                nextTimeMs[0] = Math.min(fixture.getTimeMs(), nextTimeMs[0] + 25);
+                fixture.sendEventToAllPartitions(nextTimeMs[0]);
+            }
+        });
+        base.runForSeconds(3);
+        paused[0] = true;
+        base.getLogNode(0).pauseProcess();
+        base.runForSeconds(10);
+        base.getLogNode(0).resumeProcess();
+        paused[0] = false;
+        base.runForSeconds(95);
+        assertThat(nextTimeMs[0]).isLessThan(fixture.getTimeMs() - 1_500);
+        fixture.submitJob(extendTimeout.apply(
+                createJob("other", null, Mode.LIVE, fixture.getTimeMs() - 3_000, createWindow("card", "other"))));
+        fixture.updateJob(extendTimeout.apply(createLiveJob(CARDS, createWindow("card", "added"))));
+        base.runForSeconds(3);
+        fixture.stopSending("job");
+        fixture.stopSending("other");
+
+        assertThat(fixture.readRows("job-exceptions")).isEmpty();
+        assertThat(fixture.readRows("other-exceptions")).isEmpty();
+        assertRowsOfReference("added");
+        assertRowsOfReference("other");
+    }
+
+    /** The bridge has stated its progress, and then writes nothing for longer than the read-back. */
+    @Test
+    void jobThatStartsDuringAnOutageOfTheBridgeWaitsForIt() {
+        long progressMs = fixture.getTimeMs();
+        Header[] headers = {
+            new RecordHeader(ProgressHeader.NAME, Long.toString(progressMs).getBytes(US_ASCII))
+        };
+        for (int partition = 0; partition < 2; partition++) {
+            fixture.appendRecords(partition, new SimpleRecord(0, (byte[]) null, null, headers));
+        }
+        base.runForSeconds(80);
+        fixture.submitJob(createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS));
+        base.runForSeconds(3);
+
+        assertThat(base.getJob("job").committedWatermark()).isLessThanOrEqualTo(progressMs);
+    }
+
+    @Test
+    void addedStageReportsMissingKeysWhileItIsFilled() throws Exception {
+        startJob(CARDS);
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.updateJob(createLiveJob(CARDS, MERCHANTS));
+        fixture.appendValue(0, ("{\"id\":-1,\"card\":1,\"time\":" + fixture.getTimeMs() + "}").getBytes(US_ASCII));
+        base.runForSeconds(3);
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure(
+                "K16",
+                "missing_key rows",
+                () -> assertThat(fixture.readRows("job-exceptions"))
+                        .as("missing_key rows")
+                        .anyMatch(row -> row.contains("missing_key")));
+    }
+
+    @Test
+    void latestEmitsNoEarlierEventWithALongOutOfOrderness() throws Exception {
+        fixture.sendEvent(7, fixture.getTimeMs());
+        base.runForSeconds(1);
+        JobSpec job = createJob("job", null, Mode.LIVE, JobSpec.Source.LATEST, CARDS);
+        fixture.submitJob(job.replaceSource(job.source().replaceTiming(5_000, Mode.LIVE)));
+        fixture.stopSending("job");
+
+        KnownIssue.expectFailure(
+                "K43",
+                "rows of earlier events",
+                () -> assertThat(fixture.readRows("cards"))
+                        .as("rows of earlier events")
+                        .isEmpty());
     }
 }

@@ -14,6 +14,7 @@ import dev.gangway.simulation.client.ModelConsumers;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -92,8 +93,14 @@ final class CountingFixture {
                 .changes();
     }
 
-    void appendValue(int partition, byte[] value) {
-        var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, value));
+    void appendValue(int partition, byte[]... values) {
+        appendRecords(
+                partition,
+                Arrays.stream(values).map(value -> new SimpleRecord(0, value)).toArray(SimpleRecord[]::new));
+    }
+
+    void appendRecords(int partition, SimpleRecord... batchRecords) {
+        var records = MemoryRecords.withRecords(Compression.NONE, batchRecords);
         var batch = new ProducedBatch(partition, Unpooled.wrappedBuffer(records.buffer()), result -> {});
         TopicInfo topic = base.cluster.getTopic(RecoveryFixture.TOPIC);
         int topicId = topic.id();
@@ -110,10 +117,23 @@ final class CountingFixture {
         return event;
     }
 
+    /** Sends one new event to each partition, in a batch of two copies. */
+    void sendEventToAllPartitions(long timeMs) {
+        for (int partition = 0; partition < 2; partition++) {
+            Event event = new Event(events.size(), partition, partition, timeMs);
+            events.add(event);
+            appendValue(partition, encodeEvent(event), encodeEvent(event));
+        }
+    }
+
     void sendCopy(Event event) {
+        appendValue(random.nextInt(2), encodeEvent(event));
+    }
+
+    private static byte[] encodeEvent(Event event) {
         String value = "{\"id\":%d,\"card\":%d,\"merchant\":%d,\"time\":%d}"
                 .formatted(event.id(), event.card(), event.merchant(), event.timeMs());
-        appendValue(random.nextInt(2), value.getBytes(UTF_8));
+        return value.getBytes(UTF_8);
     }
 
     /** Runs {@code sender} every 23 ms, also during commands, until {@link #stopSending}. */

@@ -25,8 +25,18 @@ final class JobCoverage {
         List<JobStatus.Coverage> limits = new ArrayList<>();
         long watermark = job.committed().watermark();
         long deletedThroughMs = job.progress().inputDeletedThroughMs();
-        if (deletedThroughMs != Watermarks.MIN) {
-            long untilMs = deletedThroughMs + job.spec().computeReadBackMs();
+        JobDefinition.ReadBack readBack = job.definition().readBack();
+        long untilMs = deletedThroughMs + job.spec().computeReadBackMs();
+        if (readBack == JobDefinition.ReadBack.INCOMPLETE
+                || (readBack == JobDefinition.ReadBack.ALL && deletedThroughMs != Watermarks.MIN)) {
+            limits.add(
+                    new JobStatus.Coverage(
+                            null,
+                            Math.max(watermark, untilMs),
+                            "rows may differ from those of a job that ran all along: the job or an added stage started amid"
+                                    + " copies with new event times or a producer's backlog, and retention had deleted earlier input"));
+        }
+        if (deletedThroughMs != Watermarks.MIN && untilMs >= job.definition().startMs()) {
             limits.add(new JobStatus.Coverage(
                     null,
                     untilMs,

@@ -71,7 +71,8 @@ final class JobDefinitions {
                 startMs,
                 0,
                 List.of(),
-                false);
+                false,
+                JobDefinition.ReadBack.CHECKED);
     }
 
     /**
@@ -134,7 +135,8 @@ final class JobDefinitions {
                 old.startMs(),
                 0,
                 List.copyOf(removedStages),
-                old.rebuilt());
+                old.rebuilt(),
+                old.readBack());
     }
 
     /** A lower bound suffices: the positions of the partitions keep a later stage from repeating rows. */

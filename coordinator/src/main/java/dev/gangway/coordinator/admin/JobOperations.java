@@ -176,9 +176,9 @@ final class JobOperations {
         // The order of the windows is that of the fields in a missing_key exception.
         boolean changesRows = rulesChanged || !spec.windows().equals(job.spec().windows());
         if (changesRows) {
-            // A fill that has started may have written rows, and retention may have deleted the input that it has read.
+            // A fill with rows continues, since retention may have deleted the input that it has read.
             Job fill = metadata.findFill(job);
-            if (fill != null && !(Fills.hasStarted(fill) && JobSwitches.hasStarted(job))) {
+            if (fill != null && !(Fills.mayHaveRows(fill) && JobSwitches.hasStarted(job))) {
                 Fills.deleteFill(transaction, job);
             }
             if (JobSwitches.hasStarted(job)) {

@@ -100,7 +100,8 @@ final class LiveContinuation {
                         old.startMs(),
                         0,
                         old.removedStages(),
-                        true),
+                        true,
+                        JobDefinition.ReadBack.CHECKED),
                 timeMs));
         transaction.addChange(new Change.FenceJob(job.id(), null));
         TopicOperations.applyOutputRetentions(transaction, update);

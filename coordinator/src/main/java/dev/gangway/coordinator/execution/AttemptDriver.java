@@ -262,4 +262,9 @@ public final class AttemptDriver {
             store.proposeChanges(List.of(new Change.RecordRestartPhases(getJobId(), phases)));
         }
     }
+
+    /** See {@link EpochCommitter#hasAmbiguousStart}. */
+    public boolean hasAmbiguousStart() {
+        return committer.hasAmbiguousStart();
+    }
 }

@@ -60,6 +60,7 @@ final class Deployments {
                 new Deployment.Bounds(
                         definition.findReadFromMs(),
                         definition.startMs(),
+                        definition.findCheckUntilMs(),
                         findEndWatermark(job, fence),
                         definition.parentId() != 0),
                 job.committed());

@@ -66,6 +66,10 @@ final class EpochCollector {
                 .anyMatch(report -> report.awaitsInput() && report.durableWatermark() == durableWatermark);
     }
 
+    boolean hasAmbiguousStart() {
+        return getReports().stream().anyMatch(EpochPrepared::ambiguousStart);
+    }
+
     /** Whether no member has rows pending. */
     boolean isIdle() {
         return getReports().stream()

@@ -45,6 +45,8 @@ final class EpochCommitter {
     /** Whether a member has had input since such a request. */
     private boolean inputArrived;
 
+    private boolean ambiguousStart;
+
     EpochCommitter(LeaderClock clock, MetadataStore store, AttemptDriver driver, Job job) {
         this.clock = clock;
         this.store = store;
@@ -82,6 +84,11 @@ final class EpochCommitter {
                 writer == null ? Watermarks.MIN : writer.progress().visibleWatermark());
     }
 
+    /** Whether the attempt commits nothing more, because the job must read more of its input. */
+    boolean hasAmbiguousStart() {
+        return ambiguousStart;
+    }
+
     /** When the members last advanced their durable watermark, or had no input to do so. */
     long getLastProgressMs() {
         return lastProgressMs;
@@ -104,7 +111,12 @@ final class EpochCommitter {
             driver.getMetrics().recordReports(collector.getReports());
         }
         Change.CommitEpoch commit = collector.buildCommit(job, clock.getWallClockMs());
-        if (commit != null && pendingCommitCount < MAX_PENDING_COMMITS && isWorthCommitting(job, commit)) {
+        // The first commit only fixes the offsets, which a backfill keeps when it reads its input again.
+        ambiguousStart |= collector.hasAmbiguousStart() && job.committed().epoch() > 0 && job.checksStart();
+        if (commit != null
+                && !ambiguousStart
+                && pendingCommitCount < MAX_PENDING_COMMITS
+                && isWorthCommitting(job, commit)) {
             proposeCommit(job, commit);
         }
         boolean urgent = job.state() == JobState.RECOVERING

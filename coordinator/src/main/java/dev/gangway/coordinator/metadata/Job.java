@@ -171,6 +171,11 @@ public record Job(
         return fill != null && isInFill(fill, stage) ? fill.findEmittedWatermark() : Watermarks.MIN;
     }
 
+    /** Whether the job is still checking its read-back. It has then written no row since its start. */
+    public boolean checksStart() {
+        return committed().watermark() < definition.findCheckUntilMs();
+    }
+
     /** What the job's attempts run now. */
     public JobDefinition findRunningDefinition() {
         return fence.pendingSwitch() == null

@@ -34,8 +34,21 @@ public record JobDefinition(
         long startMs,
         long parentId,
         List<RemovedStage> removedStages,
-        boolean rebuilt) {
+        boolean rebuilt,
+        ReadBack readBack) {
     private static final long PRODUCER_HISTORY_MS = 60_000;
+
+    /** How much input before {@code startMs} the job reads. */
+    public enum ReadBack {
+        /** As release 0.4.0 did: a fixed duration, without a check. */
+        UNCHECKED,
+        /** A fixed duration, unless the job finds that input ambiguous. */
+        CHECKED,
+        /** All retained input, because the fixed duration was ambiguous. */
+        ALL,
+        /** The job has passed its start, but a fill has needed all input, of which retention had deleted some. */
+        INCOMPLETE
+    }
 
     /**
      * One keyed stage.
@@ -83,15 +96,50 @@ public record JobDefinition(
 
     /** The append time from which the job reads. */
     public long findReadFromMs() {
+        if (readBack == ReadBack.ALL) {
+            return JobSpec.Source.EARLIEST;
+        }
         if (startMs != Watermarks.MIN) {
-            return startMs - spec.computeReadBackMs(startMs) - findWatermarkHistoryMs();
+            long durationMs = spec.computeReadBackMs(startMs);
+            if (readBack != ReadBack.UNCHECKED && spec.deduplicate() != null) {
+                // The ids of the first retention are uncertain, and the check needs their copies in the second.
+                long retentionMs = spec.buildRetention().findLargestFrom(startMs - durationMs);
+                durationMs = Math.max(durationMs, retentionMs + spec.computeIdReadBackMs(startMs - retentionMs));
+            }
+            return startMs - durationMs - findWatermarkHistoryMs();
         }
         return parentId == 0 ? spec.source().startFromMs() : JobSpec.Source.EARLIEST;
     }
 
-    /** A fill or a rebuild must find the same records late as the job did, so it first reads what the watermark remembers. */
+    /** A job must find the same records late as one that ran all along, so it first reads what the watermark remembers. */
     public long findWatermarkHistoryMs() {
-        return parentId == 0 && !rebuilt ? 0 : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
+        return readBack == ReadBack.UNCHECKED && parentId == 0 && !rebuilt
+                ? 0
+                : spec.source().failoverTimeoutMs() + PRODUCER_HISTORY_MS;
+    }
+
+    /** As in {@link Deployment.Bounds}. */
+    public long findCheckUntilMs() {
+        return readBack == ReadBack.CHECKED
+                ? Math.max(Watermarks.MIN, Watermarks.roundDownToStep(startMs))
+                : Watermarks.MIN;
+    }
+
+    public JobDefinition replaceReadBack(ReadBack newReadBack) {
+        return new JobDefinition(
+                spec,
+                inputTopicId,
+                inputPartitionCount,
+                exceptionsTopicId,
+                stages,
+                lastStageId,
+                outputShardIds,
+                changelogShardIds,
+                startMs,
+                parentId,
+                removedStages,
+                rebuilt,
+                newReadBack);
     }
 
     public JobDefinition replaceStages(UnaryOperator<Stage> replacement) {
@@ -116,7 +164,8 @@ public record JobDefinition(
                 startMs,
                 parentId,
                 newRemovedStages,
-                rebuilt);
+                rebuilt,
+                readBack);
     }
 
     /** Starts again with the rows from {@code timeMs} on, and with the changelogs in {@code changelogIdsByStageId}. */
@@ -146,6 +195,7 @@ public record JobDefinition(
                 timeMs,
                 parentId,
                 removedStages,
-                spec.source().mode() != JobSpec.Mode.BACKFILL);
+                spec.source().mode() != JobSpec.Mode.BACKFILL,
+                ReadBack.CHECKED);
     }
 }

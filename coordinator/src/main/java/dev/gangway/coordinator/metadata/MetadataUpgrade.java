@@ -62,6 +62,10 @@ final class MetadataUpgrade {
                 }
             }
         }
+        if (version < 4) {
+            record.findParents("lastStageId")
+                    .forEach(job -> ((ObjectNode) job).put("readBack", JobDefinition.ReadBack.UNCHECKED.name()));
+        }
     }
 
     /** A member had only the subscription for the group's protocol. */

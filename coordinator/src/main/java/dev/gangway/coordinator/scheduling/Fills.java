@@ -27,24 +27,31 @@ import org.jspecify.annotations.Nullable;
 public final class Fills {
     private Fills() {}
 
-    static void createFill(Transaction transaction, Job parent, long timeMs) {
-        JobDefinition definition = parent.definition();
+    /** Creates and starts the fill. No switch of {@code parent} may be pending. */
+    static void createFill(Transaction transaction, Job parent, JobDefinition.ReadBack readBack, long timeMs) {
         long fillId = transaction.getMetadata().getNextJobId();
+        // An earlier fill may have written a stage's changelog, and released its beginning.
+        JobDefinition definition = parent.definition()
+                .replaceStages(stage -> stage.filling()
+                        ? new JobDefinition.Stage(
+                                stage.stageId(),
+                                stage.outputTopicId(),
+                                addChangelog(transaction, parent, fillId, stage.stageId()),
+                                stage.historyStart(),
+                                stage.historyMs(),
+                                true)
+                        : stage);
+        transaction.addChange(new Change.DefineJob(parent.id(), definition, timeMs));
+        parent.definition()
+                .listFillingStages()
+                .forEach(stage -> transaction.addChange(new Change.DeleteTopic(stage.changelogTopicId())));
         List<JobDefinition.Stage> stages = new ArrayList<>();
         JobSpec.Deduplicate deduplicate = definition.spec().deduplicate();
         if (deduplicate != null) {
-            int changelogId = TopicOperations.addTopic(
-                    transaction,
-                    definition.spec().name() + ":" + fillId + ":changelog-0",
-                    TopicKind.CHANGELOG,
-                    definition.spec().maxParallelism(),
-                    definition.changelogShardIds(),
-                    parent.firstCopyId(),
-                    null);
             stages.add(new JobDefinition.Stage(
                     JobSpec.DEDUPLICATE_STAGE_ID,
                     Deployment.NO_TOPIC,
-                    changelogId,
+                    addChangelog(transaction, parent, fillId, JobSpec.DEDUPLICATE_STAGE_ID),
                     Watermarks.MIN,
                     deduplicate.retentionMs(),
                     false));
@@ -69,9 +76,27 @@ public final class Fills {
                 startMs,
                 parent.firstCopyId(),
                 List.of(),
-                false);
+                false,
+                readBack);
         transaction.addChange(new Change.DefineJob(fillId, fill, timeMs));
         transaction.addChange(new Change.InheritCheckpoints(fillId, parent.id()));
+        restartFill(transaction, parent, transaction.getMetadata().getJob(fillId));
+    }
+
+    private static int addChangelog(Transaction transaction, Job parent, long fillId, int stageId) {
+        return TopicOperations.addTopic(
+                transaction,
+                parent.spec().name() + ":" + fillId + ":changelog-" + stageId,
+                TopicKind.CHANGELOG,
+                parent.spec().maxParallelism(),
+                parent.definition().changelogShardIds(),
+                parent.firstCopyId(),
+                null);
+    }
+
+    /** Whether the fill may have written rows. Until then it pins all input, so another fill can replace it. */
+    public static boolean mayHaveRows(Job fill) {
+        return hasStarted(fill) && !fill.checksStart();
     }
 
     /** Does nothing if the job has no fill. */
@@ -162,6 +187,12 @@ public final class Fills {
                             ? stage.replaceHistory(
                                     Math.max(stage.historyStart(), completeFromMs), job.id() == parent.id())
                             : stage);
+            if (job.id() == parent.id()
+                    && !parent.checksStart()
+                    && fill.definition().readBack() == JobDefinition.ReadBack.ALL
+                    && deletedThroughMs != Watermarks.MIN) {
+                definition = definition.replaceReadBack(JobDefinition.ReadBack.INCOMPLETE);
+            }
             transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
         }
         restartFill(transaction, parent, fill);

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Proposes the steps that a supervisor takes for one job. A step that throws or is refused changes nothing, and fails
  * its job. It must not halt the process, since every later leader would take the same step.
  */
-final class JobSteps {
+public final class JobSteps {
     private static final Logger LOG = LoggerFactory.getLogger(JobSteps.class);
 
     private record StepKey(long jobId, String name) {}
@@ -26,12 +26,13 @@ final class JobSteps {
     /** The job's record after the step failed. The step is skipped until a command changes that record. */
     private final Map<StepKey, Job> jobsByFailedStep = new HashMap<>();
 
-    JobSteps(MetadataStore store) {
+    public JobSteps(MetadataStore store) {
         this.store = store;
     }
 
     /** {@code jobId} is that of a first copy. {@code decision} returns null if no step is due. */
-    void proposeStep(long jobId, String name, Supplier<@Nullable Consumer<Transaction>> decision, Runnable onCommit) {
+    public void proposeStep(
+            long jobId, String name, Supplier<@Nullable Consumer<Transaction>> decision, Runnable onCommit) {
         StepKey key = new StepKey(jobId, name);
         Job job = store.getProposed().findJob(jobId);
         if (job == null || job.equals(jobsByFailedStep.get(key))) {

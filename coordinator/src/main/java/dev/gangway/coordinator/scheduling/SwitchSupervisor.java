@@ -1,7 +1,5 @@
 package dev.gangway.coordinator.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptFailure;
 import dev.gangway.coordinator.execution.Execution;
@@ -236,21 +234,25 @@ public final class SwitchSupervisor {
                     && job.fence().endWatermark() != null
                     && job.fence().pendingSwitch() == null
                     && !job.definition().listFillingStages().isEmpty();
-            return !due
-                    ? null
-                    : transaction -> {
-                        Fills.createFill(transaction, job, nowMs);
-                        Fills.restartFill(
-                                transaction,
-                                job,
-                                requireNonNull(transaction.getMetadata().findFill(job)));
-                    };
+            return due
+                    ? transaction -> Fills.createFill(transaction, job, JobDefinition.ReadBack.CHECKED, nowMs)
+                    : null;
         }
         Execution execution = executor.findExecution(fill);
         AttemptFailure failure = execution == null ? null : execution.getFailure();
         if (failure != null && failure.fatal()) {
             LOG.warn("The added stages of job {} wait: {}", job.spec().name(), failure.cause());
             return transaction -> Fills.failFill(transaction, fill, failure.cause());
+        } else if (execution != null
+                && execution.getDriver().hasAmbiguousStart()
+                && job.fence().pendingSwitch() == null) {
+            LOG.info(
+                    "The added stages of job {} read all retained input",
+                    job.spec().name());
+            return transaction -> {
+                Fills.deleteFill(transaction, job);
+                Fills.createFill(transaction, job, JobDefinition.ReadBack.ALL, nowMs);
+            };
         } else if (copies.stream()
                         .anyMatch(
                                 copy -> fill.attempt().number() < copy.attempt().number())

@@ -17,15 +17,16 @@ public final class RetentionPins {
     private RetentionPins() {}
 
     /** A restore or preload of {@code job} may start from any watermark of at least {@code restoreWatermark}. An
-     * added stage pins all retained input until {@code fill} computes it. */
+     * added stage pins all retained input until {@code fill} computes it, and so does a fill that may have to read further back. */
     public static List<RetentionPin> computePins(Job job, @Nullable Job fill, long restoreWatermark) {
         if (job.state().hasEnded()) {
             return List.of();
         }
         String name = job.spec().name();
         long[] offsets = new long[job.definition().inputPartitionCount()];
-        if (job.definition().listFillingStages().stream()
-                .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
+        if (!(job.definition().parentId() != 0 && job.checksStart())
+                && job.definition().listFillingStages().stream()
+                        .allMatch(stage -> job.definition().parentId() != 0 || Job.isInFill(fill, stage))) {
             job.committed().checkpoints().forEach(checkpoint -> offsets[checkpoint.partition()] = checkpoint.offset());
         }
         List<RetentionPin> pins = new ArrayList<>();

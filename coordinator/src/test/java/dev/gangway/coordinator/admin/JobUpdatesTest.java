@@ -34,7 +34,20 @@ class JobUpdatesTest {
         JobSpec update =
                 createSpec(JobSpec.computeDefaultMaxParallelism(1), new SourceBuilder("events", JobSpec.Format.JSON));
         return JobUpdates.mergeUpdate(
-                new JobDefinition(old, 1, 1, 2, List.of(), 0, List.of(), List.of(), 0, 0, List.of(), false),
+                new JobDefinition(
+                        old,
+                        1,
+                        1,
+                        2,
+                        List.of(),
+                        0,
+                        List.of(),
+                        List.of(),
+                        0,
+                        0,
+                        List.of(),
+                        false,
+                        JobDefinition.ReadBack.CHECKED),
                 new AdminRequest.UpdateJob("request", update, List.of(explicitFields)));
     }
 

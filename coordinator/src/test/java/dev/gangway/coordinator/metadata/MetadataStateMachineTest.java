@@ -106,7 +106,8 @@ class MetadataStateMachineTest {
                 Watermarks.MIN,
                 0,
                 List.of(),
-                false);
+                false,
+                JobDefinition.ReadBack.CHECKED);
         stateMachine.applyCommand(proposeChanges(
                 createTopic(1), createTopic(2), new Change.DefineJob(1, job, 0), createAttempt(), createCommit(1, 5)));
     }

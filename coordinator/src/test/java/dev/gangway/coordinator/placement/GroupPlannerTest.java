@@ -47,8 +47,8 @@ class GroupPlannerTest {
         List<JobDefinition.Stage> stages = IntStream.range(0, 3)
                 .mapToObj(stageId -> new JobDefinition.Stage(stageId, 0, 0, 0, 0, false))
                 .toList();
-        JobDefinition definition =
-                new JobDefinition(spec, 1, 7, 2, stages, 2, List.of(), List.of(), 0, 0, List.of(), false);
+        JobDefinition definition = new JobDefinition(
+                spec, 1, 7, 2, stages, 2, List.of(), List.of(), 0, 0, List.of(), false, JobDefinition.ReadBack.CHECKED);
         Job job = new Job(
                 1,
                 1,

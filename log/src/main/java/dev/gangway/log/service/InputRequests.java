@@ -208,11 +208,16 @@ final class InputRequests {
                         return;
                     }
                     long[] offsets = new long[endOffsets.length];
-                    Arrays.setAll(
-                            offsets,
-                            index -> results.get(index).isEmpty()
-                                    ? endOffsets[index]
-                                    : results.get(index).get(0).baseOffset());
+                    Arrays.setAll(offsets, index -> {
+                        List<StoredBatch> batches = results.get(index);
+                        long offset = batches.isEmpty()
+                                ? endOffsets[index]
+                                : batches.get(0).baseOffset();
+                        int ordinal = store.getState()
+                                .getPartitions()
+                                .findOrdinal(request.topicId(), request.partitions()[index]);
+                        return Math.max(store.getIndex().getStartOffset(ordinal), offset - 1);
+                    });
                     responder.sendResponse(new LogResponse.Offsets(
                             request.requestId(), offsets, endOffsets, findDeletedThroughMs(store, request)));
                 });

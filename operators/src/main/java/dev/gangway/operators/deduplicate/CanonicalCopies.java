@@ -30,6 +30,11 @@ final class CanonicalCopies {
         return idBatch.results[recordIndex] < 0;
     }
 
+    /** The position in the {@link IdSet} of the id that the released record repeats. */
+    long getCanonicalPosition(int recordIndex) {
+        return ~idBatch.results[recordIndex];
+    }
+
     /** Adds the new ids to {@code ids}, and replaces the content of this object with their canonical copies. */
     void selectCopies(ReleasedRecords released, IdSet ids) {
         int recordCount = released.getRecordCount();

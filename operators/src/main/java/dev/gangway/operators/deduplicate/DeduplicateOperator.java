@@ -1,6 +1,7 @@
 package dev.gangway.operators.deduplicate;
 
 import dev.gangway.operators.BatchSink;
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.event.EventEdge;
 import dev.gangway.operators.event.EventRecords;
@@ -19,6 +20,7 @@ final class DeduplicateOperator implements StageOperator {
     private final boolean writesUniqueRows;
     private final EventEdge edge;
     private final StepCounts counts;
+    private final StartCheck startCheck;
     private final ReleasedRecords released = new ReleasedRecords();
     private final CanonicalCopies copies = new CanonicalCopies();
     private final RecordBatchWriter rowWriter = new RecordBatchWriter();
@@ -26,7 +28,8 @@ final class DeduplicateOperator implements StageOperator {
     private long uniqueCount;
 
     /** {@code counts} receives the late canonical copies and the dropped copies. */
-    DeduplicateOperator(boolean writesUniqueRows, EventEdge edge, StepCounts counts) {
+    DeduplicateOperator(boolean writesUniqueRows, EventEdge edge, StepCounts counts, StartCheck startCheck) {
+        this.startCheck = startCheck;
         this.writesUniqueRows = writesUniqueRows;
         this.edge = edge;
         this.counts = counts;
@@ -45,7 +48,7 @@ final class DeduplicateOperator implements StageOperator {
                 writeCopy(copies.getRecordIndex(copyIndex));
             }
             uniqueCount += copyCount;
-            countDuplicates();
+            countDuplicates(ids);
         }
         rowWriter.finishBatch();
         changelogWriter.finishBatch();
@@ -66,12 +69,26 @@ final class DeduplicateOperator implements StageOperator {
         return edge.getMaxLatenessMs();
     }
 
-    private void countDuplicates() {
+    private void countDuplicates(IdSet ids) {
         for (int index = 0; index < released.getRecordCount(); index++) {
             if (copies.isDuplicate(index)) {
                 counts.countRecord(StepCounts.Kind.DUPLICATE, released.getEffectiveTime(index));
+                if (startCheck.appliesTo(released.getEffectiveTime(index)) && hasNewEventTime(index, ids)) {
+                    startCheck.markAmbiguous();
+                }
             }
         }
+    }
+
+    /**
+     * Whether the duplicate has an event time after its canonical copy. If an unread copy precedes that one, the duplicate may
+     * be canonical instead, which then changes the class of each later copy.
+     */
+    private boolean hasNewEventTime(int recordIndex, IdSet ids) {
+        byte[] array = released.getArray();
+        long status = Bytes.getVarint(array, EventRecords.findStatusOffset(array, released.getOffset(recordIndex)));
+        long eventTimeMs = released.getEffectiveTime(recordIndex) - EventRecords.getLatenessMs(status);
+        return eventTimeMs > ids.readTime(copies.getCanonicalPosition(recordIndex));
     }
 
     private void writeCopy(int recordIndex) {

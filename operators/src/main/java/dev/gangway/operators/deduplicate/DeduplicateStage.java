@@ -38,6 +38,7 @@ public final class DeduplicateStage implements Stage {
 
     @Override
     public StageOperator createOperator(OperatorContext context) {
-        return new DeduplicateOperator(spec.outputTopic() != null, edgeFactory.apply(context), context.counts());
+        return new DeduplicateOperator(
+                spec.outputTopic() != null, edgeFactory.apply(context), context.counts(), context.startCheck());
     }
 }

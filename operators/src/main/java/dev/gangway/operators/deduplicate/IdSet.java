@@ -151,6 +151,11 @@ final class IdSet extends LogIndex {
         }
     }
 
+    long readTime(long position) {
+        candidate.seekPosition(position);
+        return candidate.getTime();
+    }
+
     /** Removes the entries at or after {@code watermark}. */
     void undoFrom(long watermark) {
         if (log.getLastTime() < watermark) {

@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.operators.format.MalformedDataException;
 import dev.gangway.operators.format.RecordCursor;
@@ -21,6 +22,7 @@ final class BatchReader {
     private static final int MAX_REQUESTED_IDS = 64;
 
     private final RecordClassifier classifier;
+    private final StartCheck startCheck;
     private final ByteWriter storedRecords = new ByteWriter(0);
     private final BatchDecompressor decompressor = new BatchDecompressor();
     private final RecordCursor cursor = new RecordCursor();
@@ -31,7 +33,8 @@ final class BatchReader {
     /** The size of the records that {@link #requireSchemas} has opened for the next {@link #readBatch}, or -1. */
     private int openedBytes = -1;
 
-    BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas) {
+    BatchReader(RecordClassifier classifier, @Nullable WriterSchemas schemas, StartCheck startCheck) {
+        this.startCheck = startCheck;
         this.classifier = classifier;
         this.schemas = schemas;
     }
@@ -111,6 +114,11 @@ final class BatchReader {
             for (long offset = state.nextOffset; offset < endOffset; offset++) {
                 classifier.reportMalformed(state, offset, batchFailure);
             }
+        }
+        if (startCheck.appliesTo(appendTimeMs)
+                && state.hasLiveWatermark(baseOffset)
+                && state.backlogDetector.observeBatch(summary, state.watermark.getWatermark())) {
+            startCheck.markAmbiguous();
         }
         state.nextOffset = endOffset;
         state.watermark.observeBatch(summary);

@@ -25,6 +25,7 @@ final class PartitionState {
     final long committedWatermark;
     final PartitionWatermark watermark;
     final List<InputLoss> losses = new ArrayList<>();
+    final BacklogDetector backlogDetector = new BacklogDetector();
     /** In a live job that continues a backfill, the records below this offset may be in any order. Otherwise 0. */
     private final long backfillEndOffset;
 
@@ -127,6 +128,11 @@ final class PartitionState {
             result = offset >= loss.offset() ? Math.max(result, loss.minWatermark()) : result;
         }
         return result;
+    }
+
+    /** Whether producers can hold the watermark of the record at {@code offset}. */
+    boolean hasLiveWatermark(long offset) {
+        return !readsOutput && endOffset == Long.MAX_VALUE && !isBackfilled(offset);
     }
 
     boolean isBackfilled(long offset) {

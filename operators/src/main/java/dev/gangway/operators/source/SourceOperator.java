@@ -1,5 +1,6 @@
 package dev.gangway.operators.source;
 
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.format.WriterSchemas;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
@@ -31,6 +32,7 @@ public final class SourceOperator {
     private final InputHistogram outliers;
 
     private final RecordClassifier classifier;
+    private final StartCheck startCheck = new StartCheck();
     private final @Nullable WriterSchemas schemas;
 
     /** A source that defers no record. */
@@ -52,7 +54,7 @@ public final class SourceOperator {
         SchemaRegistry registry = source.decoding().registry();
         schemas = registry == null ? null : new WriterSchemas();
         classifier = new RecordClassifier(job, filter, sink, schemas);
-        batchReader = new BatchReader(classifier, schemas);
+        batchReader = new BatchReader(classifier, schemas, startCheck);
         addWriterSchemas(registry == null ? List.of() : registry.writerSchemas());
     }
 
@@ -113,5 +115,9 @@ public final class SourceOperator {
     /** Of the pushed records. Deduplication counts the late ones, if the job has it. */
     public StepCounts getCounts() {
         return classifier.getCounts();
+    }
+
+    public StartCheck getStartCheck() {
+        return startCheck;
     }
 }

@@ -1,6 +1,7 @@
 package dev.gangway.operators.stage;
 
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 
 /**
@@ -10,4 +11,9 @@ import dev.gangway.operators.StepCounts;
  * @param counts receives the late and the duplicate records
  * @param combines whether an edge sums the records of a key before it routes them; it changes no row
  */
-public record OperatorContext(RecordRouter router, StepCounts counts, boolean combines) {}
+public record OperatorContext(RecordRouter router, StepCounts counts, boolean combines, StartCheck startCheck) {
+    /** For an executor that reads its input from the beginning. */
+    public OperatorContext(RecordRouter router, StepCounts counts, boolean combines) {
+        this(router, counts, combines, new StartCheck());
+    }
+}

@@ -73,11 +73,14 @@ public record Deployment(
      *
      * @param readFromMs the append time at which a job without a commit starts to read
      * @param startMs unique rows and exceptions with an earlier effective time are not written
+     * @param checkUntilMs members report whether their input before it is ambiguous, and no barrier exceeds it until it is
+     *     committed. So no row depends on such input. {@link Watermarks#MIN} for no check
      * @param endWatermark no barrier exceeds it
      * @param fill whether the attempt only fills stages that an update has added to another job
      */
-    public record Bounds(long readFromMs, long startMs, long endWatermark, boolean fill) {
-        public static final Bounds UNBOUNDED = new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MAX, false);
+    public record Bounds(long readFromMs, long startMs, long checkUntilMs, long endWatermark, boolean fill) {
+        public static final Bounds UNBOUNDED =
+                new Bounds(Long.MIN_VALUE, Watermarks.MIN, Watermarks.MIN, Watermarks.MAX, false);
     }
 
     /** The tasks on data loop {@code loopIndex} of a worker. Each task takes one slot. */

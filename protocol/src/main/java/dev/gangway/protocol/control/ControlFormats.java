@@ -79,7 +79,9 @@ final class ControlFormats {
                         .writeLong(counts.future())
                         .writeLong(counts.malformed());
                 BarrierTrace trace = report.slowestBarrier();
-                out.writeLong(report.inputDeletedThroughMs()).writeBoolean(trace != null);
+                out.writeLong(report.inputDeletedThroughMs())
+                        .writeBoolean(report.ambiguousStart())
+                        .writeBoolean(trace != null);
                 if (trace != null) {
                     writeInts(out.writeLong(trace.watermarkLagMs()), trace.stepDurationsUs());
                 }
@@ -97,6 +99,7 @@ final class ControlFormats {
                     new RecordCounts(
                             in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong()),
                     in.readLong(),
+                    in.readBoolean(),
                     in.readBoolean() ? new BarrierTrace(in.readLong(), readInts(in)) : null));
 
     private static final BinaryFormat<MemberMetrics> METRICS = MessageCodec.createCborFormat(MemberMetrics.class);

@@ -168,6 +168,7 @@ public sealed interface NodeMessage {
      * @param counts the attempt's records below {@code watermark}
      * @param inputDeletedThroughMs before the job's first commit, the largest append time of the input that the member
      *     would have read if retention had not deleted it; otherwise {@link dev.gangway.protocol.job.Watermarks#MIN}
+     * @param ambiguousStart whether its input before {@code checkUntilMs} depends on input that the job has not read
      * @param slowestBarrier among those that have become durable since the previous answer
      */
     record EpochPrepared(
@@ -182,6 +183,7 @@ public sealed interface NodeMessage {
             List<EmitPosition> emitPositions,
             RecordCounts counts,
             long inputDeletedThroughMs,
+            boolean ambiguousStart,
             @Nullable BarrierTrace slowestBarrier)
             implements AttemptReport {}
 

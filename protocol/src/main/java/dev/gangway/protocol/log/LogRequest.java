@@ -106,7 +106,7 @@ public sealed interface LogRequest {
             int maxBytes)
             implements LogRequest {}
 
-    /** Finds the first offset with an append time of at least {@code timestampMs}, or else the end offset. */
+    /** Finds the last retained offset with an append time below {@code timestampMs}, or else the start offset. That record has the progress of a bridge, which may have written nothing since. */
     record ResolveOffsets(
             long requestId, int shardId, int topicId, long topologyVersion, int[] partitions, long timestampMs)
             implements LogRequest {

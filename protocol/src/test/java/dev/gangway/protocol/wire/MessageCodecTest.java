@@ -79,6 +79,7 @@ final class MessageCodecTest {
                                 List.of(new EmitPosition(8, 9, 10)),
                                 new RecordCounts(14, 15, 16, 17, 18, 19),
                                 20,
+                                true,
                                 new BarrierTrace(21, new int[] {11, 12}))));
     }
 
@@ -97,7 +98,7 @@ final class MessageCodecTest {
                 16,
                 17,
                 18,
-                new Deployment.Bounds(19, 20, 21, true),
+                new Deployment.Bounds(19, 20, 22, 21, true),
                 new Deployment.CommittedEpoch(
                         22,
                         23,

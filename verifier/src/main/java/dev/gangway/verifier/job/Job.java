@@ -160,13 +160,6 @@ public record Job(
                 + windows.stream().mapToLong(Window::findLargestSizeMs).reduce(0, Math::max);
     }
 
-    /** Returns the first append time that the job reads, so that its first rows are complete. */
-    public long findReadFromMs() {
-        return source.startFromMs() == Source.EARLIEST
-                ? Source.EARLIEST
-                : source.startFromMs() - findStateDurationMs() - source.maxClockSkewMs();
-    }
-
     /** Whether the values of the input or of a row topic contain their time. */
     public boolean hasTimeField(String topic) {
         return source.eventTimeField() != null || findWindow(topic) != null;

@@ -36,7 +36,6 @@ final class InputClassifier {
     private final long maxRetentionMs;
     private final DurationHistory outOfOrderness;
     private final long liveFromMs;
-    private final long readFromMs;
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
     private final KeyHash[] windowKeys;
@@ -92,7 +91,6 @@ final class InputClassifier {
         maxRetentionMs = retention.findLargestMs();
         outOfOrderness = job.buildOutOfOrderness();
         liveFromMs = job.history().liveFromMs();
-        readFromMs = job.findReadFromMs();
     }
 
     LogDigest getDigest() {
@@ -108,7 +106,7 @@ final class InputClassifier {
             reportRecord(Violation.APPEND_TIME_DECREASED, record, "follows append time " + partition.appendTimeMs);
         }
         partition.appendTimeMs = record.timestampMs();
-        if (record.timestampMs() >= readFromMs && !record.isOnlyProgress()) {
+        if (!record.isOnlyProgress()) {
             classifyRecord(record, valueHash, partition);
         }
         return source.isBackfill() ? partition.minWatermarkMs : record.timestampMs();

@@ -26,6 +26,7 @@ final class BarrierPacer {
 
     private final long baseWatermark;
     private final long endWatermark;
+    private final long checkUntilMs;
     private final long barrierBytes;
     private final long maxLeadBytes;
     /** The uncommitted job watermarks that released input, ascending. */
@@ -54,6 +55,7 @@ final class BarrierPacer {
                 .reduce(0, Math::max);
         baseWatermark = deployment.base().watermark();
         endWatermark = deployment.bounds().endWatermark();
+        checkUntilMs = deployment.bounds().checkUntilMs();
         sentWatermark = deployment.base().watermark();
         startCommitted = deployment.base().epoch() > 0;
         histogram.advanceJobWatermark(sentWatermark);
@@ -76,6 +78,9 @@ final class BarrierPacer {
         }
         long maxBytes = Math.min(barrierBytes, computeStartWindowBytes(histogram, barrierBytes));
         long limit = Math.min(endWatermark, histogram.findLimit(maxBytes));
+        if (Math.max(baseWatermark, committedWatermark) < checkUntilMs) {
+            limit = Math.min(limit, checkUntilMs);
+        }
         long watermark = inputWatermark >= limit ? limit : Watermarks.roundDown(inputWatermark, getIntervalMs());
         // Without the second condition, each small advance of the job's watermark would cause an equally small barrier.
         if (watermark <= sentWatermark || histogram.sumBytesBefore(sentWatermark, maxBytes) > maxBytes / 2) {

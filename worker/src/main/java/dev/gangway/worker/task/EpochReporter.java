@@ -49,6 +49,8 @@ final class EpochReporter {
                 stages.listEmitPositions(preparedWatermark),
                 counts.addCounts(stages.getCounts().sumCountsBelow(preparedWatermark)),
                 source.getDeletedThroughMs(),
+                source.getOperator().getStartCheck().isAmbiguous()
+                        || stages.getStartCheck().isAmbiguous(),
                 stopwatch.takeSlowestTrace());
         if (reports.size() == MAX_REPORT_COUNT) {
             reports.remove();

@@ -1,6 +1,7 @@
 package dev.gangway.worker.task;
 
 import dev.gangway.operators.RecordRouter;
+import dev.gangway.operators.StartCheck;
 import dev.gangway.operators.StepCounts;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.stage.KeyGroupProcessor;
@@ -36,6 +37,7 @@ final class PlanTasks {
     private final BarrierStopwatch stopwatch;
     private final MemberBudget budget;
     private final StepCounts counts = new StepCounts();
+    private final StartCheck startCheck = new StartCheck();
     private final List<Round> rounds = new ArrayList<>();
     private final Map<Integer, StageOperator> operatorsByStageId = new TreeMap<>();
     private final KeyGroupProcessor[][] processorsByStageId = new KeyGroupProcessor[JobSpec.EXCEPTIONS_STAGE_ID + 1][];
@@ -65,6 +67,7 @@ final class PlanTasks {
         this.changelog = changelog;
         this.stopwatch = stopwatch;
         counts.setStartMs(context.getDeployment().bounds().startMs());
+        startCheck.setUntilMs(context.getDeployment().bounds().checkUntilMs());
         Map<KeyGroupId, KeyGroupReplica> replicas = new HashMap<>();
         ownedReplicas.forEach(replica -> replicas.put(replica.getId(), replica));
         for (List<Stage> stages : context.getPlan().getRounds()) {
@@ -74,7 +77,7 @@ final class PlanTasks {
 
     private Round createRound(List<Stage> stages, Map<KeyGroupId, KeyGroupReplica> replicas) {
         OperatorContext operatorContext = new OperatorContext(
-                createRouter(stages), counts, context.getServices().policy().shouldCombineCounts());
+                createRouter(stages), counts, context.getServices().policy().shouldCombineCounts(), startCheck);
         List<StageOperator> operators = new ArrayList<>();
         List<KeyGroupTask> tasks = new ArrayList<>();
         List<KeyGroupProcessor> processors = new ArrayList<>();
@@ -275,6 +278,10 @@ final class PlanTasks {
     void markCommitted(long watermark, List<EmitPosition> emitPositions) {
         Map<KeyGroupId, Long> positions = KeyGroupId.indexPositions(emitPositions);
         rounds.forEach(round -> round.tasks.forEach(task -> task.markCommitted(watermark, positions)));
+    }
+
+    StartCheck getStartCheck() {
+        return startCheck;
     }
 
     /** See {@link OperatorContext#counts}. */

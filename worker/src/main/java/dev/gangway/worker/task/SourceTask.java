@@ -88,6 +88,7 @@ final class SourceTask {
         router = context.getPlan().createSourceEdges(new ShuffleRouter(context, ROUND));
         operator = new SourceOperator(deployment.spec(), router, budget.computePushedInputBytes());
         operator.getCounts().setStartMs(deployment.bounds().startMs());
+        operator.getStartCheck().setUntilMs(deployment.bounds().checkUntilMs());
         barriers = new BarrierPacer(
                 deployment, operator.getHistogram(), budget.computeEpochBytes(), budget.computeLeadBytes());
         pacer = new SourcePacer(partitions, operator.getHistogram(), budget.computeEpochBytes());
