@@ -1,0 +1,10 @@
+# K43: start_from: latest starts earlier with a long max_out_of_orderness (open)
+
+A review of issue 13 found it. Above 2 s, the job starts earlier by the excess, and emits rows of events from before the submission. Those rows are right.
+
+**Why it stays.** A job's rows begin at one effective time S. A record that is sent when `job submit` returns, at time T, is on time down to
+T - `max_out_of_orderness`. It has its rows only if S is at most that. No earlier event has a row only if S is at least the time of the submission. Both hold only if
+the command waits for all of `max_out_of_orderness`, which may be hours. Extra right rows are the lesser harm than missing ones, and a time in `start_from`
+gives an exact start.
+
+`CompleteRowsTest.latestEmitsNoEarlierEventWithALongOutOfOrderness` is an expected failure.
