@@ -86,7 +86,7 @@ public final class Fills {
     private static int addChangelog(Transaction transaction, Job parent, long fillId, int stageId) {
         return TopicOperations.addTopic(
                 transaction,
-                parent.spec().name() + ":" + fillId + ":changelog-" + stageId,
+                parent.spec().name() + ":" + parent.firstCopyId() + ":changelog-" + stageId + "-fill-" + fillId,
                 TopicKind.CHANGELOG,
                 parent.spec().maxParallelism(),
                 parent.definition().changelogShardIds(),
