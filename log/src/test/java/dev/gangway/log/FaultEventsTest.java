@@ -18,6 +18,7 @@ import dev.gangway.protocol.log.Fault;
 import dev.gangway.protocol.log.FaultReport;
 import dev.gangway.protocol.log.LogEvent;
 import dev.gangway.simulatedruntime.SimulatedHost;
+import dev.gangway.testsupport.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -448,6 +449,20 @@ class FaultEventsTest {
         cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
 
         assertThat(collectFaults(pollReports(3_000))).contains(RECONNECT).doesNotContain(SILENT_NODE);
+    }
+
+    /** The clients' connections stay open, but no node can tell this from a plain kill. */
+    @Test
+    void killOfAllNodesWhileTheNetworkDropsTheirResetsIsASilence() throws Exception {
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.getSimulator().getNetwork().isolateHost(cluster.getHost(nodeId));
+        }
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).killProcess());
+        cluster.getSimulator().getNetwork().healAllLinks();
+        cluster.getNodeIds().forEach(nodeId -> cluster.getHost(nodeId).restartProcess());
+        Set<Fault> faults = collectFaults(pollReports(3_000));
+
+        KnownIssue.expectFailure("K4", "SILENT_NODE", () -> assertThat(faults).contains(SILENT_NODE));
     }
 
     private static long findLastSilenceStartMs(List<LogEvent> events) {

@@ -53,7 +53,7 @@ class LogStallTest {
                 fixture.simulator.scheduleAction(PAUSE, host::resumeProcess);
             }
         }
-        assertThat(measureStallMs()).isLessThan(maxStallMs);
+        assertThat(fixture.measureStallMs(8_500, 20)).isLessThan(maxStallMs);
     }
 
     private void startLoad(boolean steady) {
@@ -76,20 +76,5 @@ class LogStallTest {
             }
         }
         fixture.runForSeconds(4);
-    }
-
-    private long measureStallMs() {
-        long progressMs = fixture.simulator.getCurrentTimeMs();
-        long endMs = progressMs + 8_500;
-        long watermark = Long.MIN_VALUE;
-        long stallMs = 0;
-        for (long nowMs = progressMs; nowMs < endMs; nowMs = fixture.simulator.getCurrentTimeMs()) {
-            stallMs = Math.max(stallMs, nowMs - progressMs);
-            long committedWatermark = fixture.getJob(JOB).committedWatermark();
-            progressMs = committedWatermark > watermark ? nowMs : progressMs;
-            watermark = committedWatermark;
-            fixture.simulator.runFor(Duration.ofMillis(20));
-        }
-        return stallMs;
     }
 }

@@ -69,7 +69,8 @@ class OverlappingFaultsTest {
         fixture.awaitJobProgress();
 
         scheduleFaults(otherHosts, true);
-        assertThat(measureStallMs()).isLessThan(MAX_LATER_STALL_MS);
+        assertThat(fixture.measureStallMs(FAULT_SPREAD_MS + MAX_LATER_STALL_MS + 1_000, 200))
+                .isLessThan(MAX_LATER_STALL_MS);
         fixture.awaitJobProgress();
         assertThat(readExceptions()).isEmpty();
     }
@@ -125,21 +126,6 @@ class OverlappingFaultsTest {
 
     private void scheduleAction(long delayMs, Runnable action) {
         fixture.simulator.scheduleAction(Duration.ofMillis(delayMs), action);
-    }
-
-    private long measureStallMs() {
-        long progressMs = fixture.simulator.getCurrentTimeMs();
-        long endMs = progressMs + FAULT_SPREAD_MS + MAX_LATER_STALL_MS + 1_000;
-        long watermark = Long.MIN_VALUE;
-        long stallMs = 0;
-        for (long nowMs = progressMs; nowMs < endMs; nowMs = fixture.simulator.getCurrentTimeMs()) {
-            stallMs = Math.max(stallMs, nowMs - progressMs);
-            long committedWatermark = fixture.getJob(JOB).committedWatermark();
-            progressMs = committedWatermark > watermark ? nowMs : progressMs;
-            watermark = committedWatermark;
-            fixture.simulator.runFor(Duration.ofMillis(200));
-        }
-        return stallMs;
     }
 
     private List<String> readExceptions() {

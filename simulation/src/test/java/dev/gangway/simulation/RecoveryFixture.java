@@ -152,6 +152,22 @@ final class RecoveryFixture {
         waitUntil(status -> getJob(JOB).committedWatermark() >= timeMs);
     }
 
+    /** Runs for {@code durationMs}, and returns the longest time in which the committed watermark did not advance. */
+    long measureStallMs(long durationMs, long pollIntervalMs) {
+        long progressMs = simulator.getCurrentTimeMs();
+        long endMs = progressMs + durationMs;
+        long watermark = Long.MIN_VALUE;
+        long stallMs = 0;
+        for (long nowMs = progressMs; nowMs < endMs; nowMs = simulator.getCurrentTimeMs()) {
+            stallMs = Math.max(stallMs, nowMs - progressMs);
+            long committedWatermark = getJob(JOB).committedWatermark();
+            progressMs = committedWatermark > watermark ? nowMs : progressMs;
+            watermark = committedWatermark;
+            simulator.runFor(Duration.ofMillis(pollIntervalMs));
+        }
+        return stallMs;
+    }
+
     ClusterStatus getStatus() {
         return callAdmin((service, requestId) -> service.getClusterStatus());
     }

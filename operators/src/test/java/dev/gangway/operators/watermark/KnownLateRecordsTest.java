@@ -1,0 +1,49 @@
+package dev.gangway.operators.watermark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.gangway.protocol.log.Fault;
+import dev.gangway.testsupport.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures for the kinds of late record that journal/late-record-classes.md lists as remaining. */
+class KnownLateRecordsTest extends PartitionDriver {
+    private void expectLateRecord(String issueId) throws Exception {
+        KnownIssue.expectFailure(
+                issueId,
+                "lateCount",
+                () -> assertThat(lateCount).as("lateCount").isZero());
+    }
+
+    @Test
+    void recordThatTheNetworkDelaysIsOnTime() throws Exception {
+        flags = 0;
+        produceFreshEvents(5000, 1000);
+        long eventTimeMs = nowMs + 1000;
+        advanceTime(6000);
+        appendEvents(eventTimeMs);
+        expectLateRecord("K11");
+    }
+
+    @Test
+    void recordOfAClientThatFirstUsesASilentHostAfterTheHoldIsOnTime() throws Exception {
+        flags = 0;
+        reportOngoingFaults(Fault.SILENT_NODE);
+        advanceTime(120_000);
+        long eventTimeMs = nowMs;
+        advanceTime(10_000);
+        appendEvents(eventTimeMs);
+        expectLateRecord("K5");
+    }
+
+    @Test
+    void backlogBehindAMajorityOfCurrentEventTimesIsOnTime() throws Exception {
+        produceFreshEvents(2000, 10);
+        long pauseStartMs = nowMs;
+        advanceTime(1000);
+        appendEvents(nowMs, nowMs, pauseStartMs + 10, nowMs, nowMs, nowMs, nowMs);
+        advanceTime(10);
+        appendEvents(pauseStartMs + 20);
+        expectLateRecord("K10");
+    }
+}
