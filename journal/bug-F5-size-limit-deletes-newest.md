@@ -9,6 +9,6 @@ A missing or outdated report only keeps more.
 
 One cutoff time for all shards was the first design. It is exact only to a segment, also for a topic whose other shards are idle, so the own shard is searched by bytes instead.
 
-**Cost.** A topic with several shards may keep up to an eighth more than its limit, or [more if its segments are large](bug-size-limit-per-shard.md).
+**Cost.** A topic with several shards may keep about an eighth more than its limit. Large segments [need samples](bug-size-limit-per-shard.md).
 
 **Test.** `TopicRetentionTest.topicLimitDeletesTheOldestBatchesOfWhicheverShard`.

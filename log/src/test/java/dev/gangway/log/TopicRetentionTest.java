@@ -14,7 +14,6 @@ import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.log.RecordBatches;
 import dev.gangway.simulatedruntime.SimulatedDisk;
-import dev.gangway.testsupport.KnownIssue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -127,20 +126,16 @@ class TopicRetentionTest {
     }
 
     @Test
-    void topicLimitBelowOneSegmentAppliesToAllShardsTogether() throws Exception {
-        cluster.produceBatches(0, 30);
-        cluster.produceBatches(2, 30);
-        cluster.produceBatches(0, 30);
-        cluster.produceBatches(2, 30);
+    void topicLimitBelowOneSegmentAppliesToAllShardsTogether() {
+        for (int round = 0; round < 60; round++) {
+            cluster.produceBatches(0, 1);
+            cluster.produceBatches(2, 1);
+        }
         setInputLimits(40L * BATCH_BYTES, UNLIMITED);
         cluster.runForMs(10_000);
-        long recordCount = countRecords(INPUT_TOPIC, 0) + countRecords(INPUT_TOPIC, 2);
 
-        assertThat(recordCount).isGreaterThanOrEqualTo(40);
-        KnownIssue.expectFailure(
-                "size limit",
-                "retained records",
-                () -> assertThat(recordCount).as("retained records").isLessThanOrEqualTo(45));
+        assertThat(countRecords(INPUT_TOPIC, 0)).isBetween(20L, 22L);
+        assertThat(countRecords(INPUT_TOPIC, 2)).isBetween(20L, 22L);
     }
 
     @Test

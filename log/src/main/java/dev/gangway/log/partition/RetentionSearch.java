@@ -46,11 +46,31 @@ public final class RetentionSearch {
         }
         SegmentIndex segment = segments.get(nextIndex - 1);
         long neededBytes = limitBytes - (nextIndex == segments.size() ? 0 : countBytesFrom(nextIndex, ordinals));
-        ResultCollector<BatchRun> collector = new ResultCollector<>(
-                ordinals.length,
-                run -> {},
+        readRuns(
+                segment,
+                ordinals,
                 runs -> callback.accept(
                         runs == null ? segment.getDataPosition() : findSizePosition(runs, neededBytes)));
+    }
+
+    /** Yields the bytes of the batches of {@code ordinals} in {@code segment} before each position; null if it is damaged. */
+    public void countEarlierBytes(
+            SegmentIndex segment, int[] ordinals, List<Long> positions, Consumer<long @Nullable []> callback) {
+        readRuns(segment, ordinals, runs -> {
+            long[] byteCounts = new long[positions.size()];
+            for (BatchRun run : runs == null ? List.<BatchRun>of() : runs) {
+                long[] laterBytes = run.sumLaterBytes();
+                for (int index = 0; index < byteCounts.length; index++) {
+                    byteCounts[index] +=
+                            laterBytes[0] - laterBytes[run.findFirstIndex(positions.get(index), Long.MAX_VALUE)];
+                }
+            }
+            callback.accept(runs == null ? null : byteCounts);
+        });
+    }
+
+    private void readRuns(SegmentIndex segment, int[] ordinals, Consumer<@Nullable List<BatchRun>> callback) {
+        ResultCollector<BatchRun> collector = new ResultCollector<>(ordinals.length, run -> {}, callback);
         for (int index = 0; index < ordinals.length; index++) {
             int resultIndex = index;
             readRun(

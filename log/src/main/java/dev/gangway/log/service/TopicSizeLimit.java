@@ -8,7 +8,9 @@ import dev.gangway.log.partition.ShardStore;
 import dev.gangway.log.replication.SpaceReport.TopicSize;
 import dev.gangway.protocol.cluster.TopicInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -17,16 +19,20 @@ import java.util.function.Supplier;
  *
  * <p>The leaders exchange lower bounds of their bytes since some times. For any such time, a batch is past the limit if it
  * is older than that time, and its own shard's newer batches fill what the other shards leave. So no batch expires
- * early, and the topic keeps about one segment per shard more than its limit.
+ * early, and the topic keeps up to about an eighth more than its limit.
  */
 final class TopicSizeLimit {
-    /** Bounds the times in a report. A segment is at most an eighth of a shard's equal part. */
+    /** Bounds the times in a report. Most segments have at most two steps; larger ones are sampled. */
     private static final int STEPS_PER_EQUAL_PART = 16;
+
+    private static final int MIN_SAMPLE_INTERVAL_BYTES = 512;
 
     private final ShardStore store;
     private final RetentionSearch search;
     private final ClockCursor reachedCursor;
     private final ClockCursor unreachedCursor;
+    private Map<Long, SegmentSamples> samplesByBase = Map.of();
+    private long sampledStepBytes;
 
     TopicSizeLimit(ShardStore store, RetentionSearch search) {
         this.store = store;
@@ -40,19 +46,46 @@ final class TopicSizeLimit {
         List<SegmentIndex> segments = store.getIndex().getSegments();
         long[] laterBytes = search.countLaterBytes(ordinals);
         List<TopicSize.Step> steps = new ArrayList<>();
-        long reportedBytes = 0;
-        for (int index = segments.size() - 1; index >= 0 && reportedBytes < topic.retentionBytes(); index--) {
-            long sinceMs = segments.get(index).getFirstBatchClockMs();
+        Map<Long, SegmentSamples> previousSamples = stepBytes == sampledStepBytes ? samplesByBase : Map.of();
+        samplesByBase = new HashMap<>();
+        sampledStepBytes = stepBytes;
+        for (int index = segments.size() - 1; index >= 0 && getLastBytes(steps) < topic.retentionBytes(); index--) {
+            SegmentIndex segment = segments.get(index);
+            long segmentBytes = laterBytes[index] - (index + 1 < laterBytes.length ? laterBytes[index + 1] : 0);
+            if (segmentBytes > 3 * stepBytes && topic.shardIds().size() > 1 && !segment.isGap()) {
+                long base = segment.getBasePosition();
+                SegmentSamples samples = previousSamples.get(base);
+                if (samples == null) {
+                    samples = new SegmentSamples(store, search, base, Math.max(MIN_SAMPLE_INTERVAL_BYTES, stepBytes));
+                }
+                samplesByBase.put(base, samples);
+                samples.extendSamples(segment, ordinals);
+                List<SegmentSamples.Sample> oldestFirst = samples.getSamples();
+                for (int sampleIndex = oldestFirst.size() - 1;
+                        sampleIndex >= 0 && getLastBytes(steps) < topic.retentionBytes();
+                        sampleIndex--) {
+                    SegmentSamples.Sample sample = oldestFirst.get(sampleIndex);
+                    addStep(steps, sample.clockMs(), laterBytes[index] - sample.earlierBytes(), stepBytes);
+                }
+            }
+            long sinceMs = segment.getFirstBatchClockMs();
             if (sinceMs == Long.MAX_VALUE) {
                 // An index file does not store that clock.
                 sinceMs = index == 0 ? 0 : segments.get(index - 1).getEndClockMs();
             }
-            if (laterBytes[index] - reportedBytes >= stepBytes) {
-                reportedBytes = laterBytes[index];
-                steps.add(new TopicSize.Step(sinceMs, reportedBytes));
-            }
+            addStep(steps, sinceMs, laterBytes[index], segmentBytes >= stepBytes ? 1 : stepBytes);
         }
         return new TopicSize(topic.id(), shardId, steps);
+    }
+
+    private static void addStep(List<TopicSize.Step> steps, long sinceMs, long sizeBytes, long minIncreaseBytes) {
+        if (sizeBytes - getLastBytes(steps) >= minIncreaseBytes) {
+            steps.add(new TopicSize.Step(sinceMs, sizeBytes));
+        }
+    }
+
+    private static long getLastBytes(List<TopicSize.Step> steps) {
+        return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).sizeBytes();
     }
 
     /** Each callback from {@code callbacks} gets a position before which the batches of {@code ordinals} are past the limit. */
