@@ -140,6 +140,19 @@ class ShardSupervisionTest {
         });
     }
 
+    /** On a full disk each reload succeeds, and the next append fails. */
+    @Test
+    void replicaThatAlternatesBetweenFailedAndRecoveringIsRebuilt() {
+        SimulatedCluster cluster = startJob(4);
+        FakeLogNode failed = cluster.logNodes.get("log-0");
+        failed.recovering = true;
+        for (int second = 0; second < 15; second++) {
+            failed.diskFailed = !failed.diskFailed;
+            cluster.runForMs(1_000);
+        }
+        assertThat(listShards(cluster)).noneMatch(shard -> shard.replicas().contains("log-0"));
+    }
+
     @Test
     void noReplicaIsReplacedWhileAnotherIsDown() {
         SimulatedCluster cluster = startJob(3);

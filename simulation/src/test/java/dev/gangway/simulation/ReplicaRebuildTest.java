@@ -6,6 +6,8 @@ import dev.gangway.protocol.admin.AdminService;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds that take much longer than an election, as they do with a day of data. All times are simulated. */
 class ReplicaRebuildTest {
@@ -41,6 +43,20 @@ class ReplicaRebuildTest {
         });
         assertThat(log.getShard().replicas()).contains(rebootedId);
         assertThat(log.getStallMs()).isLessThan(100);
+        log.assertAcknowledgedRecordsReadable();
+    }
+
+    @ParameterizedTest(name = "hung={0}")
+    @ValueSource(booleans = {false, true})
+    void replicaOnAFullOrHungDiskIsRebuiltOnTheSpareNode(boolean hung) {
+        LogWorkload log = new LogWorkload(4);
+        String failedId = log.listFollowers().get(0);
+        log.getHost(failedId).getDisk().setFull(!hung);
+        log.getHost(failedId).getDisk().setHung(hung);
+
+        log.runForMs(3 * LogWorkload.REBUILD_DELAY_MS);
+
+        assertThat(log.getShard().replicas()).contains(SPARE_ID).doesNotContain(failedId);
         log.assertAcknowledgedRecordsReadable();
     }
 

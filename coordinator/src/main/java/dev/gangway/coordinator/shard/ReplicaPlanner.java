@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Add a replica to a shard that has too few.
- *   <li>Replace a replica that is removed, abandoned, or has been down for the rebuild delay without being drained.
+ *   <li>Replace a replica that is removed, abandoned, or has been down or hung for the rebuild delay without being drained.
  *   <li>Take back a replaced replica that has returned, if it has less to copy than its replacement.
  *   <li>Move a follower to get more zones or hosts, or from a node that has two replicas more than another.
  *   <li>Prefer another leader, if its node is preferred for two shards fewer.
@@ -103,14 +103,25 @@ public final class ReplicaPlanner {
         Map<Replica, Long> stillDown = new HashMap<>();
         for (ShardInfo shard : metadata.getShards()) {
             for (String nodeId : shard.targetReplicas()) {
-                ShardReport report = health.findReport(shard, nodeId);
-                if (report == null || report.state() == ShardReport.State.FAILED) {
-                    Replica replica = new Replica(shard.id(), nodeId);
+                Replica replica = new Replica(shard.id(), nodeId);
+                // A replica on a full disk alternates between FAILED and RECOVERING.
+                if (isDown(shard, nodeId) || (downSinceMs.containsKey(replica) && !health.isHealthy(shard, nodeId))) {
                     stillDown.put(replica, downSinceMs.getOrDefault(replica, clock.getTimeMs()));
                 }
             }
         }
         downSinceMs = stillDown;
+    }
+
+    private boolean isDown(ShardInfo shard, String nodeId) {
+        ShardReport report = health.findReport(shard, nodeId);
+        return report == null || report.state() == ShardReport.State.FAILED;
+    }
+
+    /** A leader's delay may be that of its followers. One with a hung disk soon becomes a follower. */
+    private boolean isHung(ShardInfo shard, String nodeId) {
+        ShardReport report = health.findReport(shard, nodeId);
+        return report != null && !nodeId.equals(shard.leader()) && report.stalledMs() >= rebuildDelayMs;
     }
 
     private boolean isUsable(LogNodeRecord node) {
@@ -171,11 +182,12 @@ public final class ReplicaPlanner {
     private boolean needsReplacement(ShardInfo shard, String nodeId) {
         NodeMode mode = store.getProposed().getLogNode(nodeId).mode();
         Long sinceMs = downSinceMs.get(new Replica(shard.id(), nodeId));
-        if (mode == NodeMode.REMOVED || sinceMs == null) {
-            return mode == NodeMode.REMOVED;
-        }
-        return shard.abandonedReplicas().contains(nodeId)
-                || (clock.getTimeMs() - sinceMs >= rebuildDelayMs
+        boolean down = sinceMs != null && isDown(shard, nodeId);
+        boolean timedOut =
+                isHung(shard, nodeId) || (sinceMs != null && down && clock.getTimeMs() - sinceMs >= rebuildDelayMs);
+        return mode == NodeMode.REMOVED
+                || (down && shard.abandonedReplicas().contains(nodeId))
+                || (timedOut
                         && (shard.learners().contains(nodeId) || (mode == NodeMode.ACTIVE && health.isServing(shard))));
     }
 
