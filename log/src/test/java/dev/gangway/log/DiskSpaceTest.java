@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.log.fixture.FakeCoordinator;
 import dev.gangway.log.fixture.JobWorkload;
 import dev.gangway.log.fixture.LogCluster;
+import dev.gangway.log.fixture.OutputAppender;
 import dev.gangway.log.fixture.TestBatches;
 import dev.gangway.log.service.PartitionService;
 import dev.gangway.log.service.PartitionService.Status;
@@ -84,7 +85,7 @@ class DiskSpaceTest {
         cluster.runForMs(10_000);
         assertThat(cluster.readValues(INPUT_TOPIC, 0)).hasSize(batchCount);
         assertThat(cluster.getCoordinator().getHeartbeat("log0").disk())
-                .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC)));
+                .isEqualTo(new DiskForecast(0L, List.of(INPUT_TOPIC), List.of()));
     }
 
     @Test
@@ -105,5 +106,69 @@ class DiskSpaceTest {
         cluster.getCoordinator().setPins(new RetentionPin("job", INPUT_TOPIC, new long[] {batchCount, 0}, 0));
         cluster.runForMs(1_000);
         assertThat(produceBatch(INPUT_TOPIC, 1)).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void newPinOnALargeTopicRefusesNoOtherTopic() {
+        for (int index = 0; index < LIMIT_BYTES / 2 / PADDING_BYTES; index++) {
+            assertThat(produceBatch(INPUT_TOPIC, 1)).isEqualTo(Status.OK);
+        }
+        cluster.getCoordinator()
+                .setPins(new RetentionPin("job", INPUT_TOPIC, new long[2], 0), FakeCoordinator.createChangelogPin(0));
+        cluster.runForMs(1_000);
+
+        assertOtherTopicIsAccepted();
+    }
+
+    @Test
+    void outputThatAnotherJobReadsCountsTowardsTheInputOfItsWriter() {
+        cluster.getCoordinator()
+                .setPins(
+                        new RetentionPin("job", INPUT_TOPIC, new long[2], 0),
+                        FakeCoordinator.createChangelogPin(0),
+                        new RetentionPin("reader", FakeCoordinator.OUTPUT_TOPIC, new long[2], 0));
+        OutputAppender output = new OutputAppender(cluster);
+        for (int index = 0; index < LIMIT_BYTES * 87 / 100 / 20_000; index++) {
+            output.appendBatches(new int[] {FakeCoordinator.OUTPUT_TOPIC}, new long[] {index}, 20_000);
+            cluster.runForMs(50);
+        }
+        cluster.runForMs(1_000);
+
+        assertThat(cluster.getCoordinator().getHeartbeat("log0").disk().refusedTopicIds())
+                .containsExactly(INPUT_TOPIC);
+    }
+
+    @Test
+    void restartedNodeDoesNotCountLoadedOrCopiedBytesAsGrowth() {
+        for (int index = 0; index < 100; index++) {
+            produceBatch(INPUT_TOPIC, 1);
+        }
+        cluster.getHost("log2").killProcess();
+        for (int index = 0; index < 300; index++) {
+            produceBatch(INPUT_TOPIC, 1);
+        }
+        cluster.getHost("log2").restartProcess();
+        for (int index = 0; index < 300; index++) {
+            produceBatch(INPUT_TOPIC, 1);
+        }
+
+        Long expectedMs = cluster.getCoordinator().getHeartbeat("log0").disk().remainingMs();
+        assertThat(cluster.getCoordinator().getHeartbeat("log2").disk().remainingMs())
+                .isBetween(expectedMs * 3 / 4, expectedMs * 5 / 4);
+    }
+
+    @Test
+    void deletesMoreThanOneSegmentPerTick() {
+        LogCluster busy = new LogCluster(7, 3, config -> config.withSegmentBytes(1 << 10));
+        busy.awaitHealthy();
+        for (int index = 0; index < 300; index++) {
+            busy.produceBatch(1, 0, TestBatches.createBatch(-1, -1, -1, 1, 0, 0, PADDING_BYTES));
+        }
+        assertThat(busy.readSegmentFiles("log0", 1)).hasSizeGreaterThan(200);
+
+        busy.getCoordinator().setRetention(Duration.ofMillis(1), TopicInfo.UNLIMITED);
+        busy.runForMs(5_000);
+
+        assertThat(busy.readSegmentFiles("log0", 1)).hasSizeLessThan(10);
     }
 }

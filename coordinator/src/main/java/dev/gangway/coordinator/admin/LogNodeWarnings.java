@@ -29,6 +29,15 @@ final class LogNodeWarnings {
             warnings.add("its disk lasts " + Durations.formatApproximately(remainingMs)
                     + " at the current growth; then producers are refused");
         }
+        List<String> refusedJobs = heartbeat.disk().refusedJobIds().stream()
+                .map(metadata::findJob)
+                .filter(job -> job != null && !job.state().hasEnded())
+                .map(job -> Objects.requireNonNull(job).spec().name())
+                .toList();
+        if (!refusedJobs.isEmpty()) {
+            warnings.add("its disk has no space for the rows of job " + String.join(", ", refusedJobs)
+                    + "; lower a retention or delete a topic");
+        }
         long errorMs = heartbeat.clockErrorMs();
         if (errorMs != 0) {
             warnings.add("its clock is " + Durations.formatApproximately(Math.abs(errorMs))

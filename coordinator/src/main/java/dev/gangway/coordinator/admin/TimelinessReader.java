@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.scheduling.Fills;
+import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.Incident;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.admin.JobStatus;
@@ -44,6 +45,7 @@ final class TimelinessReader {
     private final MetadataStore store;
     private final Membership membership;
     private final LogOutages outages;
+    private final ShardHealth health;
     private long logClockOffsetMs;
 
     TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership) {
@@ -51,6 +53,7 @@ final class TimelinessReader {
         this.store = store;
         this.membership = membership;
         outages = new LogOutages(membership);
+        health = new ShardHealth(membership);
     }
 
     /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
@@ -139,7 +142,9 @@ final class TimelinessReader {
         String state = copy.state() == JobState.RUNNING
                 ? Fills.describeFailure(store.getCommitted(), job)
                 : "the job is " + copy.state() + ": " + copy.reason();
-        return Stream.of(outage, state).filter(Objects::nonNull).collect(Collectors.joining("; "));
+        return Stream.of(outage, describeLackOfSpace(job), state)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining("; "));
     }
 
     private Stream<Integer> streamInputShardIds(Job job) {
@@ -149,6 +154,14 @@ final class TimelinessReader {
     private @Nullable String describeOutage(Stream<Integer> shardIds) {
         Metadata metadata = store.getCommitted();
         return outages.describeOutage(shardIds.map(metadata::getShard).toList());
+    }
+
+    private @Nullable String describeLackOfSpace(Job job) {
+        return job.definition().listShardIds().stream()
+                        .map(store.getCommitted()::findShard)
+                        .anyMatch(shard -> shard != null && health.lacksSpace(shard))
+                ? "the log has no disk space for the job's rows; lower a retention or delete a topic"
+                : null;
     }
 
     private String describeRunningJob(Job job, @Nullable AttemptMetrics metrics) {

@@ -208,7 +208,8 @@ final class StallDetector {
         JobDefinition job = metadata.getJob(driver.getJobId()).definition();
         return Stream.concat(
                         job.listShardIds().stream(), metadata.getTopic(job.inputTopicId()).info().shardIds().stream())
-                .map(shardId -> health.findServingReport(metadata.getShard(shardId)))
+                .map(metadata::getShard)
+                .map(shard -> health.lacksSpace(shard) ? null : health.findServingReport(shard))
                 .allMatch(report -> report != null && report.stalledMs() < MAX_DELAY_MS);
     }
 

@@ -7,8 +7,10 @@ import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.ShardReport.State;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers questions about shards from the last heartbeats of the live log nodes. */
@@ -49,6 +51,18 @@ public final class ShardHealth {
         return report != null
                 && (report.stalledMs() < ShardLeaderSupervisor.STALLED_OPERATION_MS
                         || countInSyncVoters(shard) >= shard.countCommitQuorum());
+    }
+
+    /** Whether the leader of a job's shard refuses appends, because no majority of the replicas has disk space. */
+    public boolean lacksSpace(ShardInfo shard) {
+        Map<Boolean, Long> countsByRefusal = shard.replicas().stream()
+                .map(membership::findLiveLogNode)
+                .filter(Objects::nonNull)
+                .collect(Collectors.partitioningBy(
+                        session -> session.getHeartbeat().disk().refusedJobIds().contains(shard.jobId()),
+                        Collectors.counting()));
+        return countsByRefusal.getOrDefault(true, 0L) > 0
+                && countsByRefusal.getOrDefault(false, 0L) < shard.countMajority();
     }
 
     /** Whether the replica is alive and has lost nothing that it acknowledged. It may be far behind. */

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +159,8 @@ public final class ShardStore {
      *
      * @param retainedPosition nothing at or after it is deleted
      */
-    public void maintainFiles(long retainedPosition) {
-        if (commitPosition < loadedEndPosition) {
+    public void maintainFiles(LongSupplier retainedPosition) {
+        if (closed || commitPosition < loadedEndPosition) {
             return;
         }
         writeNextIndex();
@@ -167,10 +168,11 @@ public final class ShardStore {
             // A skip has removed the segment whose index is being written.
             return;
         }
-        long deletablePosition = Math.min(index.getLogStart().dataPosition(), retainedPosition);
+        long deletablePosition = Math.min(index.getLogStart().dataPosition(), retainedPosition.getAsLong());
         SegmentIndex unwritten = unwrittenSegments.peek();
         log.deleteBefore(
-                unwritten == null ? deletablePosition : Math.min(deletablePosition, unwritten.getBasePosition()));
+                unwritten == null ? deletablePosition : Math.min(deletablePosition, unwritten.getBasePosition()),
+                () -> maintainFiles(retainedPosition));
     }
 
     private void writeNextIndex() {

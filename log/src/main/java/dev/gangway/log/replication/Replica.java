@@ -174,7 +174,7 @@ public final class Replica implements ShardLog.Listener {
 
     private void maintainStore(ShardStore loadedStore, RepairScheduler scheduler) {
         scheduler.handleTick();
-        loadedStore.maintainFiles(scheduler.getRetainedPosition());
+        loadedStore.maintainFiles(scheduler::getRetainedPosition);
         for (SegmentRepair.Failure failure : scheduler.listFailures()) {
             if (failure.position() >= loadedStore.getCommitPosition()
                     && shard.replicas().size() > 1) {
@@ -475,6 +475,11 @@ public final class Replica implements ShardLog.Listener {
     /** The bytes of retained, committed entries that the replica lacks. It votes and acknowledges without them. */
     public long getMissingBytes() {
         return repairs == null ? unloadedMissingBytes : repairs.getMissingBytes();
+    }
+
+    /** Whether the replica loads its files, or copies entries that were committed without it. */
+    public boolean isCatchingUp() {
+        return store == null || !healthy || getMissingBytes() > 0;
     }
 
     ShardFiles getFiles() {

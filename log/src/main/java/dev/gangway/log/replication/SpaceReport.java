@@ -6,9 +6,10 @@ import java.util.List;
  * What a node's disk allows.
  *
  * @param refusedTopicIds the input topics for which the node has no more space
+ * @param refusedJobIds the jobs for whose rows and state it has none
  * @param topicSizes from the shards that the node leads, for the topics with a limit for the whole topic
  */
-public record SpaceReport(List<Integer> refusedTopicIds, List<TopicSize> topicSizes) {
+public record SpaceReport(List<Integer> refusedTopicIds, List<Long> refusedJobIds, List<TopicSize> topicSizes) {
     /** The bytes of one topic in one shard. */
     public record TopicSize(int topicId, int shardId, List<Step> steps) {
         /** At least {@code sizeBytes} were appended at or after {@code sinceMs}. */

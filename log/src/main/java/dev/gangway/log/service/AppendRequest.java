@@ -32,6 +32,8 @@ record AppendRequest(Shard shard, LogRequest.Append request, ByteBuf payload, Re
             responder.sendDataLost(leader, request.shardId());
         } else if (!leader.hasCapacity()) {
             responder.sendRetry("shardId=" + request.shardId() + " has too many unsynced entries");
+        } else if (payload.isReadable() && !shard.admitAppend(payload.readableBytes())) {
+            responder.sendRetry("the replicas of shardId=" + request.shardId() + " have no disk space for the job");
         } else if (!hasAllPartitions()) {
             responder.sendRetry("shardId=" + request.shardId() + " does not hold every partition of the append");
         } else {

@@ -4,25 +4,32 @@ import dev.gangway.log.replication.SpaceReport;
 import dev.gangway.protocol.cluster.DiskForecast;
 import dev.gangway.protocol.cluster.LogTopology;
 import dev.gangway.protocol.cluster.RetentionPin;
-import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.runtime.Disk;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 
 /**
- * Decides which input topics the node's disk has space for. It deletes nothing.
+ * Decides which input topics and jobs the node's disk has space for. It deletes nothing.
  *
- * <p>A topic's claim is its own bytes, those of the jobs that read it, and what these jobs will write for the input
- * that they have not processed yet. Its producers are refused while its claim exceeds {@link #CLAIM_PER_FREE_BYTE} times
- * the unclaimed space. So the largest topic is refused first, and leaves space for the others. Jobs are never refused.
+ * <p>A topic's claim is its own bytes, those of its {@linkplain JobInputs jobs}, and what these jobs will write for the
+ * input that they have not processed yet. Its producers are refused while its claim exceeds {@link #CLAIM_PER_FREE_BYTE}
+ * times the space that would remain. So the largest topic is refused first, and leaves space for the others.
+ *
+ * <p>A job's claim is its own bytes and those of its topic. Its limit is higher, so that it can process the backlog of a
+ * refused topic. Neither may use the reserve.
  */
 final class DiskBudget {
     private static final int CLAIM_PER_FREE_BYTE = 8;
+    private static final int JOB_CLAIM_PER_FREE_BYTE = 16;
+    /** Peers learn of a refusal some ticks late, and a job with a backlog must not fill the remaining space meanwhile. */
+    private static final int MIN_TICKS_TO_FILL = 32;
+
     private static final int OUTPUT_BYTES_PER_INPUT_BYTE = 2;
     private static final double RESERVE_SHARE = 0.05;
     private static final long MAX_RESERVE_BYTES = 4L << 30;
@@ -34,9 +41,11 @@ final class DiskBudget {
     /** The most space that was ever available, so that the reserve does not shrink as another program fills the disk. */
     private long diskBytes;
 
-    private Map<Integer, Integer> inputTopicIdByShardId = Map.of();
-    private List<Integer> inputTopicIds = List.of();
-    private SpaceReport report = new SpaceReport(List.of(), List.of());
+    private final Map<Long, Long> tickBytesByJobId = new HashMap<>();
+    private long maxTickBytes = Long.MAX_VALUE;
+    private List<TopicInfo> inputTopics = List.of();
+    private Map<Long, Integer> inputTopicIdByJobId = Map.of();
+    private SpaceReport report = new SpaceReport(List.of(), List.of(), List.of());
     private DiskForecast forecast = DiskForecast.NONE;
 
     DiskBudget(Disk disk, long limitBytes) {
@@ -44,69 +53,97 @@ final class DiskBudget {
         this.limitBytes = limitBytes;
     }
 
-    /** The pins of one job name its input topic and its changelogs, and thus the id that its shards carry. */
     void applyAssignment(LogTopology topology, List<RetentionPin> pins) {
-        Map<Integer, TopicInfo> topicsById =
-                topology.topics().stream().collect(Collectors.toMap(TopicInfo::id, topic -> topic));
-        Map<Integer, Long> jobIdByShardId =
-                topology.shards().stream().collect(Collectors.toMap(ShardInfo::id, ShardInfo::jobId));
-        Map<String, Integer> inputTopicIdByJobName = new HashMap<>();
-        Map<Long, String> jobNamesById = new HashMap<>();
-        for (RetentionPin pin : pins) {
-            TopicInfo topic = topicsById.get(pin.topicId());
-            if (topic != null && topic.kind() == TopicKind.INPUT) {
-                inputTopicIdByJobName.put(pin.jobName(), topic.id());
-            } else if (topic != null) {
-                jobNamesById.put(jobIdByShardId.get(topic.shardIds().get(0)), pin.jobName());
-            }
-        }
-        Map<Integer, Integer> topicIds = new HashMap<>();
-        jobIdByShardId.forEach((shardId, jobId) ->
-                topicIds.compute(shardId, (key, absent) -> inputTopicIdByJobName.get(jobNamesById.get(jobId))));
-        List<TopicInfo> inputTopics = topology.topics().stream()
+        inputTopics = topology.topics().stream()
                 .filter(topic -> topic.kind() == TopicKind.INPUT)
                 .toList();
-        inputTopics.forEach(topic -> topic.shardIds().forEach(shardId -> topicIds.put(shardId, topic.id())));
-        inputTopicIdByShardId = topicIds;
-        inputTopicIds = inputTopics.stream().map(TopicInfo::id).toList();
+        inputTopicIdByJobId = JobInputs.findInputTopicIds(topology, pins);
     }
 
     void updateUsage(Collection<Shard> shards, long nowNs) {
-        Map<Integer, Long> claimsByTopicId = new HashMap<>();
+        Map<Integer, Long> bytesByTopicId = new HashMap<>();
+        Map<Integer, Long> promisedBytesByTopicId = new HashMap<>();
+        Map<Long, Long> bytesByJobId = new TreeMap<>();
+        List<GrowthRate.ReplicaSize> replicaSizes = new ArrayList<>();
         long usedBytes = 0;
-        long promisedBytes = 0;
         for (Shard shard : shards) {
             long sizeBytes = shard.getReplica().getSizeBytes();
-            long outputBytes =
+            long promisedBytes =
                     OUTPUT_BYTES_PER_INPUT_BYTE * shard.getRetention().getUnprocessedBytes();
             usedBytes += sizeBytes;
-            promisedBytes += outputBytes;
-            Integer topicId = inputTopicIdByShardId.get(shard.getInfo().id());
-            if (topicId != null) {
-                claimsByTopicId.merge(topicId, sizeBytes + outputBytes, Long::sum);
+            replicaSizes.add(new GrowthRate.ReplicaSize(
+                    shard.getInfo().id(),
+                    sizeBytes + promisedBytes,
+                    shard.getReplica().isCatchingUp()));
+            if (shard.getInfo().kind() != TopicKind.INPUT) {
+                bytesByJobId.merge(shard.getInfo().jobId(), sizeBytes, Long::sum);
+            } else if (!shard.getTopics().isEmpty()) {
+                bytesByTopicId.merge(shard.getTopics().get(0).id(), sizeBytes, Long::sum);
+                promisedBytesByTopicId.merge(shard.getTopics().get(0).id(), promisedBytes, Long::sum);
             }
         }
         diskBytes = Math.max(diskBytes, usedBytes + disk.getFreeBytes());
         long reserveBytes = Math.min(MAX_RESERVE_BYTES, (long) (RESERVE_SHARE * getCapacityBytes()));
-        long unclaimedBytes = getFreeBytes(usedBytes) - reserveBytes - promisedBytes;
-        List<Integer> refusedTopicIds = inputTopicIds.stream()
-                .filter(topicId -> claimsByTopicId.getOrDefault(topicId, 0L) / CLAIM_PER_FREE_BYTE >= unclaimedBytes)
-                .toList();
+        long availableBytes = getFreeBytes(usedBytes) - reserveBytes;
+        maxTickBytes = Math.max(availableBytes, reserveBytes) / MIN_TICKS_TO_FILL;
+        tickBytesByJobId.clear();
+
+        Map<Integer, Long> storedBytesByTopicId = new HashMap<>(bytesByTopicId);
+        List<Long> refusedJobIds = new ArrayList<>();
+        bytesByJobId.forEach((jobId, jobBytes) -> {
+            Integer topicId = inputTopicIdByJobId.get(jobId);
+            long claimBytes = jobBytes;
+            if (topicId != null) {
+                storedBytesByTopicId.merge(topicId, jobBytes, Long::sum);
+                claimBytes += bytesByTopicId.getOrDefault(topicId, 0L);
+            }
+            if (claimBytes / JOB_CLAIM_PER_FREE_BYTE >= availableBytes) {
+                refusedJobIds.add(jobId);
+            }
+        });
+        List<Integer> refusedTopicIds = new ArrayList<>();
+        double minRemainingBytes = Math.max(0, availableBytes);
+        for (TopicInfo topic : inputTopics) {
+            double remainingBytes = computeRemainingBytes(
+                    storedBytesByTopicId.getOrDefault(topic.id(), 0L),
+                    promisedBytesByTopicId.getOrDefault(topic.id(), 0L),
+                    availableBytes);
+            minRemainingBytes = Math.min(minRemainingBytes, remainingBytes);
+            if (remainingBytes <= 0) {
+                refusedTopicIds.add(topic.id());
+            }
+        }
         report = new SpaceReport(
                 refusedTopicIds,
+                refusedJobIds,
                 shards.stream()
                         .flatMap(shard -> shard.getRetention().getTopicSizes().stream())
                         .toList());
-        growth.addSample(nowNs, usedBytes + promisedBytes);
-        // Each byte that the largest topic adds also raises the space that it must leave.
-        long largestClaimBytes = claimsByTopicId.values().stream().reduce(0L, Math::max);
-        double remainingBytes = Math.max(
-                0,
-                (CLAIM_PER_FREE_BYTE * (double) unclaimedBytes - (double) largestClaimBytes)
-                        / (CLAIM_PER_FREE_BYTE + 1));
+        growth.addSizes(nowNs, replicaSizes);
         forecast = new DiskForecast(
-                refusedTopicIds.isEmpty() ? growth.estimateDurationMs(remainingBytes) : Long.valueOf(0),
-                refusedTopicIds);
+                refusedTopicIds.isEmpty() ? growth.estimateDurationMs(minRemainingBytes) : Long.valueOf(0),
+                refusedTopicIds,
+                refusedJobIds);
+    }
+
+    /**
+     * By how much a topic's claim may still grow. Each added byte also raises the space that it must leave.
+     * {@code promisedBytes} is an estimate that jumps when a job is submitted, so it limits no other topic.
+     */
+    private static double computeRemainingBytes(long storedBytes, long promisedBytes, long availableBytes) {
+        return (CLAIM_PER_FREE_BYTE * (double) (availableBytes - promisedBytes)
+                        - (double) (storedBytes + promisedBytes))
+                / (CLAIM_PER_FREE_BYTE + 1);
+    }
+
+    /** Counts an append of a job, unless its appends since the last {@link #updateUsage} have exceeded their limit. */
+    boolean admitAppend(long jobId, int byteCount) {
+        long tickBytes = tickBytesByJobId.getOrDefault(jobId, 0L);
+        if (tickBytes > maxTickBytes) {
+            return false;
+        }
+        tickBytesByJobId.put(jobId, tickBytes + byteCount);
+        return true;
     }
 
     SpaceReport getReport() {

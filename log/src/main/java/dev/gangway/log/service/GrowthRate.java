@@ -2,10 +2,13 @@ package dev.gangway.log.service;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** How fast a number of bytes grows, over a period long enough to average out the deletion of segments. */
+/** How fast a node's replicas grow, over a period long enough to average out the deletion of segments. */
 final class GrowthRate {
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MIN_SAMPLE_COUNT = 5;
@@ -13,9 +16,36 @@ final class GrowthRate {
 
     private final Deque<Sample> samples = new ArrayDeque<>();
 
+    private Map<Integer, Baseline> baselinesByShardId = new HashMap<>();
+
+    /** The sum of the size changes that count as growth. */
+    private long grownBytes;
+
+    record ReplicaSize(int shardId, long bytes, boolean catchingUp) {}
+
+    /** Changes of {@code bytes} count as growth from {@code countedFromNs} on. */
+    private record Baseline(long bytes, long countedFromNs) {}
+
     private record Sample(long timeNs, long bytes) {}
 
-    void addSample(long nowNs, long bytes) {
+    /** What a replica loads or copies is no growth. Its size trails the end of that by under a sample interval. */
+    void addSizes(long nowNs, List<ReplicaSize> sizes) {
+        Map<Integer, Baseline> baselines = new HashMap<>();
+        for (ReplicaSize size : sizes) {
+            Baseline previous = baselinesByShardId.remove(size.shardId);
+            if (previous == null || size.catchingUp) {
+                baselines.put(size.shardId, new Baseline(size.bytes, nowNs + SAMPLE_INTERVAL_NS));
+            } else {
+                grownBytes += nowNs - previous.countedFromNs >= 0 ? size.bytes - previous.bytes : 0;
+                baselines.put(size.shardId, new Baseline(size.bytes, previous.countedFromNs));
+            }
+        }
+        baselinesByShardId.values().forEach(deleted -> grownBytes -= deleted.bytes);
+        baselinesByShardId = baselines;
+        addSample(nowNs, grownBytes);
+    }
+
+    private void addSample(long nowNs, long bytes) {
         if (!samples.isEmpty() && nowNs - samples.getLast().timeNs < SAMPLE_INTERVAL_NS) {
             return;
         }
@@ -28,7 +58,7 @@ final class GrowthRate {
         samples.add(new Sample(nowNs, bytes));
     }
 
-    /** The time in which the number grows by {@code bytes}; null if it is not known to grow. */
+    /** The time in which the replicas grow by {@code bytes}; null if they are not known to grow. */
     @Nullable
     Long estimateDurationMs(double bytes) {
         if (samples.size() < MIN_SAMPLE_COUNT || samples.getLast().bytes <= samples.getFirst().bytes) {

@@ -10,6 +10,7 @@ import dev.gangway.runtime.Disk;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -45,13 +46,13 @@ record NodeServices(
         }
     }
 
-    /** Whether a majority of the replicas has space for the topic. Replicas that do not answer cause no refusal. */
-    boolean hasSpace(ShardInfo shard, int topicId) {
+    /** Whether a majority of the replicas has space for the shard. Replicas that do not answer cause no refusal. */
+    boolean hasSpace(ShardInfo shard, Predicate<SpaceReport> isRefused) {
         int refusingCount = 0;
         int acceptingCount = 0;
         for (String replicaId : shard.replicas()) {
             SpaceReport report = replicaId.equals(node.getId()) ? budget.getReport() : peers.findSpace(replicaId);
-            if (report != null && report.refusedTopicIds().contains(topicId)) {
+            if (report != null && isRefused.test(report)) {
                 refusingCount++;
             } else if (report != null) {
                 acceptingCount++;

@@ -144,9 +144,13 @@ final class Shard {
     }
 
     private void updateSpace() {
-        hasSpace = getInfo().kind() != TopicKind.INPUT
-                || topics.isEmpty()
-                || services.hasSpace(getInfo(), topics.get(0).id());
+        hasSpace = topics.isEmpty()
+                || services.hasSpace(
+                        getInfo(),
+                        report -> getInfo().kind() == TopicKind.INPUT
+                                ? report.refusedTopicIds()
+                                        .contains(topics.get(0).id())
+                                : report.refusedJobIds().contains(getInfo().jobId()));
     }
 
     /** See {@link LogClock#admitTimestamp}. */
@@ -202,9 +206,14 @@ final class Shard {
         return false;
     }
 
-    /** Whether a majority of the replicas has space for this shard's topic. */
+    /** Whether a majority of the replicas has space for this shard's input topic or job. */
     boolean hasSpace() {
         return hasSpace;
+    }
+
+    /** Whether the job may append {@code byteCount} bytes now. If so, they count as appended. */
+    boolean admitAppend(int byteCount) {
+        return hasSpace && services.budget().admitAppend(getInfo().jobId(), byteCount);
     }
 
     @Nullable

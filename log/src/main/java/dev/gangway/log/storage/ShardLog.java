@@ -275,8 +275,8 @@ public final class ShardLog {
         }
     }
 
-    /** Deletes the oldest segment's files if it ends at or before {@code position}. */
-    public void deleteBefore(long position) {
+    /** Deletes the oldest segment's files if it ends at or before {@code position}, and only then runs {@code onDeleted}. */
+    public void deleteBefore(long position, Runnable onDeleted) {
         files.deleteExpiredSpareFiles(loop.getNanoTime());
         NavigableMap<Long, Long> sizes = files.getSegmentSizes();
         Long secondBase = sizes.isEmpty() ? null : sizes.higherKey(sizes.firstKey());
@@ -289,14 +289,18 @@ public final class ShardLog {
             return;
         }
         deleting = true;
+        Runnable callback = () -> {
+            deleting = false;
+            onDeleted.run();
+        };
         if (complete) {
             long end = findGapEnd(findSegmentEnd(base));
             gaps.headMap(end).clear();
             gaps.put(0L, end);
             segmentBases.remove(base);
-            files.recycleSegment(base, loop.getNanoTime(), () -> deleting = false);
+            files.recycleSegment(base, loop.getNanoTime(), callback);
         } else {
-            files.deleteSegment(base, () -> deleting = false);
+            files.deleteSegment(base, callback);
         }
     }
 

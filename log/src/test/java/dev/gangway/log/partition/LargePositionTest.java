@@ -58,7 +58,7 @@ class LargePositionTest implements ShardLog.Listener {
         }
         store.commitThrough(Long.MAX_VALUE);
         simulator.runFor(Duration.ofSeconds(1));
-        store.maintainFiles(0);
+        store.maintainFiles(() -> 0);
         simulator.runFor(Duration.ofSeconds(1));
         host.cutPower();
 
@@ -86,7 +86,7 @@ class LargePositionTest implements ShardLog.Listener {
         loadingHost.cutPower();
 
         ShardStore reloaded = loadStore(loadingHost.start());
-        reloaded.maintainFiles(0);
+        reloaded.maintainFiles(() -> 0);
         simulator.runFor(Duration.ofSeconds(1));
 
         assertThat(reloaded.getIndex().getSegments()).hasSize(2);
@@ -94,7 +94,7 @@ class LargePositionTest implements ShardLog.Listener {
         assertThat(loadingHost.getDisk().listFiles()).noneMatch(path -> path.endsWith("/index"));
 
         reloaded.commitThrough(Long.MAX_VALUE);
-        reloaded.maintainFiles(0);
+        reloaded.maintainFiles(() -> 0);
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(loadingHost.getDisk().listFiles()).anyMatch(path -> path.endsWith("/index"));
     }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param remainingMs at the recent growth, the time until the node has no space for some topic; null without growth
  * @param refusedTopicIds the input topics for which it has no space now
+ * @param refusedJobIds the jobs for whose rows and state it has no space now
  */
-public record DiskForecast(@Nullable Long remainingMs, List<Integer> refusedTopicIds) {
-    public static final DiskForecast NONE = new DiskForecast(null, List.of());
+public record DiskForecast(@Nullable Long remainingMs, List<Integer> refusedTopicIds, List<Long> refusedJobIds) {
+    public static final DiskForecast NONE = new DiskForecast(null, List.of(), List.of());
 }
