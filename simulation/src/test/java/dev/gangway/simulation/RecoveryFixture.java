@@ -11,6 +11,7 @@ import dev.gangway.protocol.admin.DataLossReport;
 import dev.gangway.protocol.admin.JobStatus;
 import dev.gangway.protocol.admin.TopicStatus;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.cluster.TopicKind;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
 import dev.gangway.simulatedruntime.SimulatedHost;
@@ -25,10 +26,13 @@ import dev.gangway.simulation.cluster.SimulatedCluster;
 import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** A small cluster, and the steps from which the tests of lost and foreign data are built. */
 final class RecoveryFixture {
@@ -237,6 +241,33 @@ final class RecoveryFixture {
                 .service()
                 .getOffsetRange(topic.id(), partition);
         return range.status() == PartitionService.Status.OK ? range.endOffset() : -1;
+    }
+
+    List<String> listShardDirectories(TopicKind kind) {
+        return cluster.refreshTopology().shards().stream()
+                .filter(shard -> shard.kind() == kind)
+                .map(shard -> "shards/" + shard.id())
+                .toList();
+    }
+
+    /** Returns an action that restarts every log node with the present files of the shards of {@code kind}. */
+    Runnable saveShards(TopicKind kind) {
+        Map<SimulatedHost, Map<String, byte[]>> oldFiles = new LinkedHashMap<>();
+        List<String> directories = listShardDirectories(kind);
+        for (SimulatedHost host : cluster.getLogNodes()) {
+            oldFiles.put(
+                    host,
+                    host.getDisk().listFiles().stream()
+                            .filter(path ->
+                                    directories.stream().anyMatch(directory -> path.startsWith(directory + "/")))
+                            .collect(Collectors.toMap(path -> path, host.getDisk()::readFile)));
+        }
+        return () -> oldFiles.forEach((host, files) -> {
+            host.killProcess();
+            directories.forEach(host.getDisk()::deletePath);
+            files.forEach(host.getDisk()::writeFile);
+            host.restartProcess();
+        });
     }
 
     static boolean hasShardFiles(SimulatedHost host, int shardId) {

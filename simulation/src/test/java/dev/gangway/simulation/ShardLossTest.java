@@ -27,9 +27,7 @@ import dev.gangway.verifier.recount.LogRecord;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -292,28 +290,14 @@ class ShardLossTest {
         JobSpec spec = RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id")));
         fixture.submitJob(spec);
         fixture.produceRecords(TOPIC, 3);
-        Map<SimulatedHost, Map<String, byte[]>> oldFiles = new LinkedHashMap<>();
-        List<String> directories = listChangelogDirectories();
-        for (SimulatedHost host : cluster.getLogNodes()) {
-            oldFiles.put(
-                    host,
-                    host.getDisk().listFiles().stream()
-                            .filter(path ->
-                                    directories.stream().anyMatch(directory -> path.startsWith(directory + "/")))
-                            .collect(Collectors.toMap(path -> path, host.getDisk()::readFile)));
-        }
+        Runnable restoreOldChangelogs = fixture.saveShards(TopicKind.CHANGELOG);
         ModelProducer producer = fixture.startProducer(TOPIC, fixture.history);
         fixture.runForSeconds(2);
         if (suspended) {
             fixture.callAdmin((service, id) -> service.suspendJob(new AdminRequest.ChangeJob(id, JOB)));
         }
         cluster.getWorkers().forEach(SimulatedHost::restartProcess);
-        oldFiles.forEach((host, files) -> {
-            host.killProcess();
-            directories.forEach(host.getDisk()::deletePath);
-            files.forEach(host.getDisk()::writeFile);
-            host.restartProcess();
-        });
+        restoreOldChangelogs.run();
         fixture.runForSeconds(5);
 
         assertThat(fixture.acceptDataLoss().jobs()).isNotEmpty();
@@ -334,7 +318,7 @@ class ShardLossTest {
     void stateThatIsLostDuringAnUpdateIsComputedAgain() {
         fixture.submitJob(RecoveryFixture.createSpec(JOB, List.of(RecoveryFixture.createWindow(1, "merchant_id"))));
         fixture.produceRecords(TOPIC, 2);
-        List<String> directories = listChangelogDirectories();
+        List<String> directories = fixture.listShardDirectories(TopicKind.CHANGELOG);
         for (SimulatedHost host : cluster.getLogNodes()) {
             host.killProcess();
             directories.forEach(host.getDisk()::deletePath);
@@ -372,13 +356,6 @@ class ShardLossTest {
         fixture.awaitJobProgress();
 
         assertEveryRecordIsProcessed(refill);
-    }
-
-    private List<String> listChangelogDirectories() {
-        return cluster.refreshTopology().shards().stream()
-                .filter(shard -> shard.kind() == TopicKind.CHANGELOG)
-                .map(shard -> "shards/" + shard.id())
-                .toList();
     }
 
     private List<SimulatedDisk.Snapshot> takeSnapshots() {

@@ -3,6 +3,7 @@ package dev.gangway.coordinator.admin;
 import dev.gangway.coordinator.membership.LogSession;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
+import dev.gangway.coordinator.metadata.GroupOffsets;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.Topic;
@@ -26,6 +27,7 @@ import dev.gangway.protocol.cluster.ShardReport;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.cluster.TopicInfo;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.control.ConsumerOffset;
 import dev.gangway.protocol.job.JobSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +41,7 @@ import java.util.stream.Collectors;
 
 /**
  * Builds the command with which shards continue from what their replicas still hold. An input shard then assigns its
- * lost offsets again, so the same command moves the jobs that had read them back to the shard's end.
+ * lost offsets again, so the same command moves the jobs and consumer groups that had read them back to the shard's end.
  */
 final class ShardLossRecovery {
     private final Transaction transaction;
@@ -153,6 +155,9 @@ final class ShardLossRecovery {
         transaction.addChange(new Change.PutShard(shard.withLeaderEpoch(leaderEpoch)));
         transaction.addChange(
                 new Change.PutShardPositions(List.of(new RecordedPosition(shard.id(), recorded, leaderEpoch))));
+        if (!sealed) {
+            rewindConsumerGroups(shard, topics);
+        }
         for (Job job : metadata.getJobs()) {
             boolean reads = topics.stream()
                     .anyMatch(topic -> topic.id() == job.definition().inputTopicId());
@@ -174,6 +179,30 @@ final class ShardLossRecovery {
                                 + " again, and fails if nothing of that shard is left");
             } else if (job.id() == shard.jobId() && JobSwitches.hasStarted(job)) {
                 jobIdsWithLostState.add(job.id());
+            }
+        }
+    }
+
+    /** A group that stayed beyond the shard's end would skip the records that take the lost offsets. */
+    private void rewindConsumerGroups(ShardInfo shard, List<TopicInfo> topics) {
+        Set<Integer> topicIds = topics.stream().map(TopicInfo::id).collect(Collectors.toSet());
+        for (GroupOffsets group : List.copyOf(metadata.getConsumerGroups())) {
+            List<ConsumerOffset> rewound = new ArrayList<>();
+            for (ConsumerOffset committed : group.offsets()) {
+                Long endOffset = topicIds.contains(committed.topicId())
+                        ? findEnd(shard)
+                                .endOffsets()
+                                .getOrDefault(committed.topicId(), Map.of())
+                                .get(committed.partition())
+                        : null;
+                if (endOffset != null && endOffset < committed.offset()) {
+                    rewound.add(new ConsumerOffset(
+                            committed.topicId(), committed.partition(), endOffset, committed.metadata()));
+                }
+            }
+            if (!rewound.isEmpty()) {
+                transaction.addChange(
+                        new Change.CommitOffsets(new GroupOffsets(group.name(), group.commitTimeMs(), rewound)));
             }
         }
     }
