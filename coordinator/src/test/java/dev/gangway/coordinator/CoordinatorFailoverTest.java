@@ -186,6 +186,19 @@ class CoordinatorFailoverTest {
         assertThat(cluster.waitUntilRunning("job", job -> true, 1).attempt()).isEqualTo(1);
     }
 
+    @Test
+    void leaderThatNoWorkerCanReachIsReplacedAlsoIfLogNodesAreTheMajority() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 3, 4, 3);
+        cluster.submitJob("job", 3);
+        SimulatedHost leader = cluster.getLeaderHost();
+        cluster.workers.keySet().forEach(id -> cluster.simulator.getNetwork().cutLink(leader, cluster.getHost(id)));
+
+        cluster.runForMs(10_000);
+
+        assertThat(cluster.getLeaderHost()).isNotSameAs(leader);
+        cluster.waitUntilRunning("job", job -> job.parallelism() == 3, 5);
+    }
+
     /** The job uses every worker, and has warmed up unless it is large. */
     private static SimulatedCluster startJobOnHosts(int hostCount, int workersPerHost) {
         SimulatedCluster cluster = SimulatedCluster.createWithHosts(hostCount, workersPerHost);

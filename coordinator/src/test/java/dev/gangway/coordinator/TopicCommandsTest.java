@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.coordinator.fixtures.FakeLogNode;
 import dev.gangway.coordinator.fixtures.JobSpecs;
 import dev.gangway.coordinator.fixtures.SimulatedCluster;
+import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminError.Kind;
 import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.AdminService;
@@ -184,7 +185,7 @@ class TopicCommandsTest {
     }
 
     @Test
-    void newGroupsCommitAtAnyCountAndOnlyTheOldestAreEvicted() {
+    void newGroupsCommitAtAnyCountAndTheByteLimitRefusesOnlyGrowth() {
         sendRequest(id -> new NodeMessage.CreateTopic(id, fetchChangeNumber(), "topic", 4096, -1, -1, false));
         int topicId = cluster.logNodes
                 .get("log-0")
@@ -215,15 +216,36 @@ class TopicCommandsTest {
         List<ConsumerOffset> largeOffsets = IntStream.range(0, (512 << 10) / metadata.length())
                 .mapToObj(partition -> new ConsumerOffset(topicId, partition, 1, metadata))
                 .toList();
-        for (int index = 0; index < 130; index++) {
+        for (int index = 0; index < 125; index++) {
             commitOffsets("large-" + index, largeOffsets);
         }
+        Reply refusal = sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), "last", largeOffsets));
+        assertThat(refusal.status()).isEqualTo(Reply.Status.INVALID);
+        assertThat(refusal.detail()).contains("limit of 64 MiB");
+        commitOffsets("large-0", largeOffsets);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "group-0"))
                         .offsets())
-                .isEmpty();
+                .isEqualTo(offsets);
         assertThat(sendRequest(id -> new NodeMessage.FetchOffsets(id, "large-50"))
                         .offsets())
                 .isEqualTo(largeOffsets);
+    }
+
+    @Test
+    void schemasAreRefusedAtTheirTotalSizeAndADeletionMakesSpace() {
+        String schema = "{\"type\": \"record\", \"name\": \"Event\", \"fields\": [], \"doc\": \"%s\"}"
+                .formatted("d".repeat(250_000));
+        TopicSchema topicSchema = new TopicSchema(JobSpec.Format.AVRO, schema);
+        int topicCount = (64 << 20) / schema.length();
+        for (int index = 0; index < topicCount; index++) {
+            createTopic("topic-" + index, 1, topicSchema);
+        }
+
+        SimulatedCluster.assertRefused(
+                () -> createTopic("last", 1, topicSchema), AdminError.Kind.INVALID, "schemas would have");
+
+        cluster.callAdmin(admin -> admin.deleteTopic(new AdminRequest.DeleteTopic("delete", "topic-0")));
+        createTopic("last", 1, topicSchema);
     }
 
     private void commitOffsets(String group, List<ConsumerOffset> offsets) {

@@ -88,6 +88,65 @@ class ColdCopyTest {
         original.verifyRecords();
     }
 
+    @Test
+    void copyRefusesADirectoryThatTheOriginalHasUsedSince() {
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        copy.awaitReplication();
+
+        SimulatedHost host = copy.getLogNode(0);
+        host.killProcess();
+        host.getDisk().restoreSnapshot(original.getLogNode(0).getDisk().takeSnapshot());
+        host.restartProcess();
+
+        ClusterStatus status = copy.waitUntil(current -> current.waitingFor() != null
+                || current.warnings().stream().anyMatch(warning -> warning.contains(" is refused")));
+        assertThat(status.waitingFor()).isNull();
+        copy.produceRecords(TOPIC, 1);
+        copy.verifyRecords();
+    }
+
+    @Test
+    void copyAdmitsTheDirectoryThatItWasCopiedWithAgain() {
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        copy.awaitReplication();
+        copy.produceRecords(TOPIC, 1);
+
+        copy.getLogNode(0).killProcess();
+        copy.getLogNode(0).getDisk().restoreSnapshot(disks.get(0));
+        copy.getLogNode(0).restartProcess();
+
+        copy.produceRecords(TOPIC, 1);
+        copy.awaitReplication();
+        copy.verifyRecords();
+    }
+
+    @Test
+    void backupFromBeforeAChangeOfAddressesIsRestored() {
+        copy.cluster.getLogNodes().forEach(SimulatedHost::restartProcess);
+        copy.awaitReplication();
+        copy.produceRecords(TOPIC, 1);
+        copy.awaitJobProgress();
+        copy.cluster.getLogNodes().forEach(SimulatedHost::killProcess);
+
+        RecoveryFixture restored = new RecoveryFixture(original.simulator, 3, "restored-");
+        restored.history.addRecords(copy.history);
+        restored.cluster.getConsensus().restoreBackup(backup);
+        restored.cluster.getCoordinators().forEach(SimulatedHost::restartProcess);
+        restored.cluster.getWorkers().forEach(SimulatedHost::restartProcess);
+        for (int index = 0; index < 3; index++) {
+            SimulatedHost host = restored.getLogNode(index);
+            host.killProcess();
+            host.getDisk().restoreSnapshot(copy.getLogNode(index).getDisk().takeSnapshot());
+            host.restartProcess();
+        }
+        restored.waitUntil(status -> status.waitingFor() != null);
+        restored.acceptDataLoss();
+
+        restored.awaitReplication();
+        restored.awaitJobProgress();
+        restored.verifyRecords();
+    }
+
     private static List<Long> listLeaderEpochs(ClusterStatus status) {
         return status.shards().stream().map(ShardStatus::leaderEpoch).toList();
     }

@@ -7,6 +7,7 @@ import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.coordinator.metadata.RequestRecord;
+import dev.gangway.coordinator.metadata.SizeLimits;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.request.RequestFailures;
 import dev.gangway.coordinator.topic.TopicLimit;
@@ -100,6 +101,7 @@ final class RequestExecutor {
     Transaction buildTrial(Consumer<Transaction> decision) {
         Transaction transaction = buildTransaction(decision);
         topicLimit.checkRequest(store.getProposed(), transaction.getMetadata());
+        SizeLimits.checkDefinitions(store.getProposed(), transaction.getMetadata(), transaction.getChanges());
         requireSafeIds(transaction);
         return transaction;
     }

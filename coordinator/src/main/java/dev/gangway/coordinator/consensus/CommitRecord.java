@@ -54,7 +54,7 @@ final class CommitRecord implements AutoCloseable {
     }
 
     /** May run concurrently with {@link #writePosition}. */
-    void syncIfChanged() throws IOException {
+    synchronized void syncIfChanged() throws IOException {
         if (dirty) {
             dirty = false;
             file.getFD().sync();

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One Ratis server with a new peer id and new storage. It takes part in at most one group.
  *
  * <p>Thread ownership: the supervisor's thread; {@link #getStatus} and the initial snapshot are also read by gRPC's.
+ * {@link #syncCommitRecord} and {@link #repairSnapshot} may run on any thread.
  */
 final class Incarnation implements AutoCloseable {
     private static final long TRANSFER_TIMEOUT_MS = 1000;
@@ -43,6 +44,7 @@ final class Incarnation implements AutoCloseable {
 
     private final String id = UUID.randomUUID().toString();
     private final ClientId clientId = ClientId.randomId();
+    private final FlushMonitor flushMonitor = new FlushMonitor();
     private final ConsensusConfig config;
     private final ReplicaDirectory store;
     private final StateMachineRelay relay;
@@ -105,6 +107,7 @@ final class Incarnation implements AutoCloseable {
         GroupIdentity chosenGroup = group;
         ReplicaStatus.Role role = ReplicaStatus.Role.RECOVERING;
         RaftPosition position = RaftPosition.EMPTY;
+        String reason = waitReason;
         if (running != null && chosenGroup != null) {
             if (Objects.requireNonNull(stateMachine).isVoter()
                     && running.getInfo().isAlive()) {
@@ -112,6 +115,7 @@ final class Incarnation implements AutoCloseable {
             }
             TermIndex lastEntry = findLastEntry(running);
             position = new RaftPosition(chosenGroup.generation(), lastEntry.getTerm(), lastEntry.getIndex());
+            reason = isFlushStalled(running, lastEntry) ? "its disk does not complete writes" : null;
         }
         return new ReplicaStatus(
                 peerId,
@@ -121,7 +125,13 @@ final class Incarnation implements AutoCloseable {
                 store.getHighestGeneration(),
                 storedLogSummaries,
                 Set.copyOf(consents),
-                waitReason);
+                reason);
+    }
+
+    private boolean isFlushStalled(RaftServer.Division running, TermIndex lastEntry) {
+        return running.getRaftLog().isOpened()
+                && flushMonitor.checkStalled(
+                        lastEntry.getIndex(), running.getRaftLog().getFlushIndex(), System.nanoTime());
     }
 
     List<StoredLog> getStoredLogs() {
@@ -206,6 +216,13 @@ final class Incarnation implements AutoCloseable {
         return server.getLifeCycleState() != LifeCycle.State.RUNNING
                 || (running != null
                         && !(running.getInfo().isAlive() && running.getRaftLog().isOpened()));
+    }
+
+    /** The first error of a write to the log, if any. */
+    @Nullable
+    Throwable getLogFailure() {
+        RatisStateMachine machine = stateMachine;
+        return machine == null ? null : machine.getLogFailure();
     }
 
     List<String> getVoters() {

@@ -42,6 +42,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile @Nullable CommitRecord commitRecord;
     private volatile @Nullable LeaderSession session;
     private volatile boolean voter;
+    private volatile @Nullable Throwable logFailure;
     private boolean detached;
 
     private final Object snapshotLock = new Object();
@@ -117,6 +118,19 @@ final class RatisStateMachine extends BaseStateMachine {
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    /** Ratis then fails every later write, but closes nothing. */
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+        if (logFailure == null) {
+            logFailure = cause;
+        }
+    }
+
+    @Nullable
+    Throwable getLogFailure() {
+        return logFailure;
     }
 
     @Override

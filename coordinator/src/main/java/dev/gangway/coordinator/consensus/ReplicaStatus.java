@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param highestGeneration of any group that this data directory has been used for
  * @param storedLogs those of earlier incarnations
  * @param consents that the operator has given to this replica; they apply to all
- * @param waitReason why this replica could not found a group from the stored logs
+ * @param waitReason why this replica could not found a group from the stored logs, or cannot store the entries of its group
  */
 record ReplicaStatus(
         String peerId,

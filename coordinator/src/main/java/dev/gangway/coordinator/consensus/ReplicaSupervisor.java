@@ -94,6 +94,10 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private void advanceIncarnation(Running current) throws IOException {
         Incarnation incarnation = current.incarnation();
+        Throwable logFailure = incarnation.getLogFailure();
+        if (logFailure != null) {
+            throw new IOException("cannot write the log in " + config.dataDirectory() + ": " + logFailure, logFailure);
+        }
         if (incarnation.hasFailed()) {
             throw new IOException("the Raft server has closed itself; check the disk of " + config.dataDirectory());
         }

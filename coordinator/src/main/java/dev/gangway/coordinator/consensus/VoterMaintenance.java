@@ -8,7 +8,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,7 @@ final class VoterMaintenance {
     private final PeerStatusPoller monitor;
     private final Set<String> interruptedNodeIds = new HashSet<>();
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(null);
+    private Future<Boolean> storageTask = CompletableFuture.completedFuture(true);
     private long lastChangeNs = System.nanoTime() - RETRY_DELAY_NS;
     private long lastStorageNs = System.nanoTime();
     private int admissionCount;
@@ -71,7 +76,7 @@ final class VoterMaintenance {
         long stallNs = incarnation.maintainSession();
         if (stallNs > LOST_MAJORITY_TIMEOUT_NS && !hasHealthyMajority(self)) {
             stepDownWithoutMajority();
-        } else if (stallNs > COMMIT_STALL_TIMEOUT_NS) {
+        } else if (stallNs > COMMIT_STALL_TIMEOUT_NS || self.waitReason() != null) {
             transferLeadership(self);
         } else {
             admitIncarnation(self);
@@ -91,23 +96,53 @@ final class VoterMaintenance {
     }
 
     private void maintainStorage(ReplicaStatus self) throws IOException {
-        if (System.nanoTime() - lastStorageNs < STORAGE_INTERVAL_NS) {
-            return;
-        }
-        lastStorageNs = System.nanoTime();
-        incarnation.syncCommitRecord();
-        if (self.role() == ReplicaStatus.Role.LEADER
-                && findRespondingMembers(self).count() > findHealthyPeers(self).size()) {
-            incarnation.repairSnapshot();
+        if (System.nanoTime() - lastStorageNs >= STORAGE_INTERVAL_NS) {
+            lastStorageNs = System.nanoTime();
+            startStorageTask(self.role() == ReplicaStatus.Role.LEADER
+                    && findRespondingMembers(self).count()
+                            > findHealthyPeers(self).size());
         }
     }
 
-    /** Returns the other voters that respond and have caught up. */
+    /** Uses a thread of its own, because the supervisor's must still replace a leader whose disk hangs. */
+    private void startStorageTask(boolean repairsSnapshot) throws IOException {
+        if (!waitForStorageTask(0)) {
+            return;
+        }
+        FutureTask<Boolean> task = new FutureTask<>(() -> {
+            incarnation.syncCommitRecord();
+            if (repairsSnapshot) {
+                incarnation.repairSnapshot();
+            }
+            return true;
+        });
+        storageTask = task;
+        Thread thread = new Thread(task, "consensus-storage");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Returns whether the task has completed, and throws its failure. */
+    private boolean waitForStorageTask(long timeoutNs) throws IOException {
+        try {
+            return storageTask.get(timeoutNs, TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            return false;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        }
+    }
+
+    /** Returns the other voters that respond, have caught up and store their entries. */
     List<ReplicaStatus> findHealthyPeers(ReplicaStatus self) {
         List<String> voters = incarnation.getVoters();
         return findRespondingMembers(self)
                 .map(PeerObservation::status)
                 .filter(peer -> peer.role() != ReplicaStatus.Role.RECOVERING && voters.contains(peer.peerId()))
+                .filter(peer -> peer.waitReason() == null)
                 .filter(peer -> self.position().index() - peer.position().index() <= MAX_HEALTHY_LAG_ENTRIES)
                 .toList();
     }
@@ -143,7 +178,9 @@ final class VoterMaintenance {
             return;
         }
         if (mayStartChange()) {
-            incarnation.repairSnapshot();
+            waitForStorageTask(RETRY_DELAY_NS);
+            startStorageTask(true);
+            waitForStorageTask(RETRY_DELAY_NS);
             // Rotates, so that a candidate that cannot catch up does not block another.
             lastCandidate = candidates.get(Math.floorMod(admissionCount++, candidates.size()));
             trackChange(incarnation.replaceVoter(lastCandidate));

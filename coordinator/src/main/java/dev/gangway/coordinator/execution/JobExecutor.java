@@ -8,6 +8,7 @@ import dev.gangway.coordinator.membership.WorkerSession;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.protocol.admin.AdminException;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,14 @@ public final class JobExecutor {
         if (message instanceof NodeMessage.AttemptReport report) {
             Execution execution = findExecution(session, report.attempt());
             if (execution != null) {
-                execution.handleReport(session, report);
+                try {
+                    execution.handleReport(session, report);
+                } catch (AdminException e) {
+                    // The commit of this report is refused, and that of a restart would be too.
+                    String reason = e.getError().message();
+                    execution.handleReport(
+                            session, new NodeMessage.AttemptFailed(report.attempt(), reason, null, true));
+                }
             }
         } else if (message instanceof NodeMessage.WorkerHeartbeat heartbeat) {
             for (NodeMessage.MemberProgress progress : heartbeat.members()) {

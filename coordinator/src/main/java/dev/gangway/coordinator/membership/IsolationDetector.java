@@ -1,6 +1,8 @@
 package dev.gangway.coordinator.membership;
 
 import dev.gangway.coordinator.clock.LeaderClock;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -8,6 +10,7 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A leader that still receives from most log nodes cannot tell paused workers from partitioned ones. Partitioned
  * workers try the other coordinators, which report them, so it waits for such a report before it declares them lost.
+ * It also hands over while more workers keep trying only the other coordinators than it has itself.
  */
 final class IsolationDetector {
     private static final long TRANSFER_TIMEOUT_MS = 1_000;
@@ -15,11 +18,17 @@ final class IsolationDetector {
     /** A node leaves a silent coordinator within 1 s, and the next one reports it within 500 ms. */
     private static final long REPORT_TIMEOUT_MS = 2_000;
 
+    /** A worker that is merely redirected registers here within this time. */
+    private static final long MIN_UNREACHABLE_MS = 1_000;
+
     private static final long NOT_WAITING = -1;
 
     /** How many nodes still send messages, and how many are about to be declared lost. */
     record NodeCounts(long responsiveCount, long missingCount) {}
 
+    private record ReportPeriod(long firstMs, long lastMs) {}
+
+    private final Map<String, ReportPeriod> reportsByWorkerId = new TreeMap<>();
     private final LeaderClock clock;
     private final BooleanSupplier transferLeadership;
     private long transferDeadlineMs;
@@ -37,6 +46,17 @@ final class IsolationDetector {
         reportExpiryMs = clock.getTimeMs() + REPORT_TIMEOUT_MS;
     }
 
+    void recordUnreachableWorker(String workerId) {
+        long nowMs = clock.getTimeMs();
+        reportsByWorkerId.merge(
+                workerId, new ReportPeriod(nowMs, nowMs), (former, next) -> new ReportPeriod(former.firstMs, nowMs));
+    }
+
+    /** The node has reached this coordinator, even if it is refused. */
+    void recordContact(String nodeId) {
+        reportsByWorkerId.remove(nodeId);
+    }
+
     /** Whether no node may be declared lost yet. */
     boolean isUndecided() {
         return clock.getTimeMs() < Math.max(transferDeadlineMs, reportDeadlineMs);
@@ -48,11 +68,16 @@ final class IsolationDetector {
         if (allNodes.missingCount() == 0) {
             reportDeadlineMs = NOT_WAITING;
         }
+        reportsByWorkerId.values().removeIf(period -> nowMs - period.lastMs > 2 * REPORT_TIMEOUT_MS);
+        long unreachableWorkerCount = reportsByWorkerId.values().stream()
+                .filter(period -> period.lastMs - period.firstMs >= MIN_UNREACHABLE_MS)
+                .count();
+        boolean lacksWorkers = unreachableWorkerCount > allNodes.responsiveCount() - logNodes.responsiveCount();
         boolean inMinority = allNodes.missingCount() == 0 ? idle : allNodes.responsiveCount() < allNodes.missingCount();
-        if (!inMinority || nowMs < transferDeadlineMs) {
+        if (!(inMinority || lacksWorkers) || nowMs < transferDeadlineMs) {
             return;
         }
-        if (logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
+        if (lacksWorkers || logNodes.responsiveCount() <= logNodes.missingCount() || nowMs < reportExpiryMs) {
             if (transferLeadership.getAsBoolean()) {
                 transferDeadlineMs = nowMs + TRANSFER_TIMEOUT_MS;
             }

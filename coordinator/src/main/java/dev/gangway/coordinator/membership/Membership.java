@@ -188,6 +188,7 @@ public final class Membership {
                 ? new WorkerSession(connection, worker, nowMs)
                 : new LogSession(connection, (NodeMessage.RegisterLogNode) registration, nowMs);
         Session previous = sessions.get(session.getNodeId());
+        isolation.recordContact(session.getNodeId());
         CoordinatorMessage.Refused refusal = validator.findRefusal(session, previous);
         if (refusal != null) {
             session.sendMessage(refusal);
@@ -207,10 +208,14 @@ public final class Membership {
     /** {@code nodeIds} have recently tried another coordinator. */
     public void handleRedirects(List<String> nodeIds) {
         long silentSinceMs = clock.getTimeMs() - FailureDetector.BASE_TIMEOUT_MS;
-        if (nodeIds.stream()
-                .map(sessions::get)
-                .anyMatch(session -> session == null || session.getLiveness().lastReceivedMs <= silentSinceMs)) {
-            isolation.recordUnreachableNode();
+        for (String nodeId : nodeIds) {
+            Session session = sessions.get(nodeId);
+            if (session == null || session.getLiveness().lastReceivedMs <= silentSinceMs) {
+                isolation.recordUnreachableNode();
+                if (store.getProposed().findWorker(nodeId) != null) {
+                    isolation.recordUnreachableWorker(nodeId);
+                }
+            }
         }
     }
 

@@ -68,6 +68,10 @@ final class RegistrationValidator {
                 && recorded.incarnation() != session.getIncarnation()) {
             return new Refused("another process has had this id, so the replicas must recover", true);
         }
+        MetadataCopy copy = findCopy(session);
+        if (copy != null) {
+            store.proposeChanges(DirectoryLineage.planAdmission(metadata, session.getNodeId(), copy));
+        }
         return null;
     }
 
@@ -91,11 +95,7 @@ final class RegistrationValidator {
             if (node.storedShardIds().stream().anyMatch(shardId -> shardId >= metadata.getNextShardId())) {
                 return "its data directory names no cluster, and has shards that this cluster never created";
             }
-        } else if (!copy.topology().clusterId().equals(metadata.getClusterId())
-                && !metadata.getLossRecords()
-                        .getOrigin()
-                        .formerClusterIds()
-                        .contains(copy.topology().clusterId())) {
+        } else if (!DirectoryLineage.admitsDirectory(metadata, node.nodeId(), copy)) {
             return "its data directory has clusterId=" + copy.topology().clusterId() + ", not "
                     + metadata.getClusterId()
                     + ". If this holds for every log node, it is the coordinators that run on the wrong data directories";

@@ -8,13 +8,9 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The memberships of the consumer groups that have members. At a limit the oldest are dropped, which costs such a group
- * a rebalance when it next moves to another log node.
- */
+/** The memberships of the consumer groups that have members. */
 final class GroupMemberships {
-    static final int MAX_GROUP_COUNT = 4096;
-    private static final long MAX_TOTAL_BYTES = 16 << 20;
+    private static final long BYTES_PER_GROUP = 256;
     private static final long BYTES_PER_MEMBER = 128;
 
     /** From the oldest to the newest. */
@@ -38,8 +34,9 @@ final class GroupMemberships {
             memberships.put(group, membership);
             totalBytes += estimateBytes(membership);
         }
+        // Only in the log of release 0.4.0 or earlier, which evicted instead of refusing.
         Iterator<GroupMembership> oldest = memberships.values().iterator();
-        while (memberships.size() > MAX_GROUP_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+        while (totalBytes > SizeLimits.MAX_MEMBERSHIP_BYTES) {
             totalBytes -= estimateBytes(oldest.next());
             oldest.remove();
         }
@@ -49,8 +46,16 @@ final class GroupMemberships {
         return new LinkedHashMap<>(memberships);
     }
 
-    private static long estimateBytes(GroupMembership membership) {
-        long size = (long) membership.protocolType().length()
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    static long estimateBytes(GroupMembership membership) {
+        if (membership.members().isEmpty()) {
+            return 0;
+        }
+        long size = BYTES_PER_GROUP
+                + membership.protocolType().length()
                 + membership.protocolName().length();
         for (GroupMembership.Member member : membership.members()) {
             size += BYTES_PER_MEMBER

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
 import dev.gangway.protocol.control.ConsumerOffset;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +9,9 @@ import java.util.TreeSet;
 
 /** The committed offsets of one consumer group, ordered by topic id and partition. */
 public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> offsets) {
+    private static final int BYTES_PER_GROUP = 512;
+    private static final int BYTES_PER_OFFSET = 48;
+
     /** The offsets of {@code update} replace those of the same partitions. */
     public GroupOffsets mergeOffsets(GroupOffsets update) {
         Set<ConsumerOffset> merged = new TreeSet<>(
@@ -15,6 +19,14 @@ public record GroupOffsets(String name, long commitTimeMs, List<ConsumerOffset> 
         merged.addAll(update.offsets);
         merged.addAll(offsets);
         return new GroupOffsets(name, update.commitTimeMs, List.copyOf(merged));
+    }
+
+    /** What the group counts towards {@link SizeLimits#MAX_OFFSET_BYTES}. */
+    long estimateBytes() {
+        return BYTES_PER_GROUP
+                + offsets.stream()
+                        .mapToLong(offset -> BYTES_PER_OFFSET + ByteBufUtil.utf8Bytes(offset.metadata()))
+                        .sum();
     }
 
     GroupOffsets removeTopic(int topicId) {

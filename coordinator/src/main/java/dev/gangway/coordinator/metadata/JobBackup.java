@@ -8,23 +8,40 @@ import java.util.List;
 /**
  * The jobs, as log nodes store them. A changelog keeps only the state of a job's recent commits, so
  * a job cannot continue from its commit in an old backup of the metadata.
+ *
+ * @param formerClusterIds they relate the log node's directory to a backup from before a change of the cluster id
  */
-public record JobBackup(List<Job> jobs) {
+public record JobBackup(List<Job> jobs, List<String> formerClusterIds) {
     public static ByteBuffer encodeJobs(Metadata metadata) {
-        return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(metadata.getCopiesAndFills().stream()
-                .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
-                .toList())));
+        return ByteBuffer.wrap(MetadataCodec.encodeValue(new JobBackup(
+                metadata.getCopiesAndFills().stream()
+                        .map(job -> needsCheckpoints(job) ? job : job.withoutCheckpoints())
+                        .toList(),
+                metadata.getLossRecords().getOrigin().formerClusterIds())));
     }
 
     /** A finished backfill needs its end offsets to continue as a live job. */
-    private static boolean needsCheckpoints(Job job) {
+    static boolean needsCheckpoints(Job job) {
         return !job.state().hasEnded()
                 || (job.state() == JobState.FINISHED && job.spec().source().mode() == JobSpec.Mode.BACKFILL);
     }
 
     public static List<Job> decodeJobs(ByteBuffer encoded) {
+        return decodeBackup(encoded).jobs();
+    }
+
+    /** Empty if {@code encoded}, which may be from any cluster or release, cannot be read. */
+    public static List<String> readFormerClusterIds(ByteBuffer encoded) {
+        try {
+            return decodeBackup(encoded).formerClusterIds();
+        } catch (IllegalStateException e) {
+            return List.of();
+        }
+    }
+
+    private static JobBackup decodeBackup(ByteBuffer encoded) {
         byte[] bytes = new byte[encoded.remaining()];
         encoded.duplicate().get(bytes);
-        return MetadataCodec.decodeValue(bytes, JobBackup.class).jobs();
+        return MetadataCodec.decodeValue(bytes, JobBackup.class);
     }
 }

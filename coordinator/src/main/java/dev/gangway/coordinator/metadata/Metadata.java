@@ -45,6 +45,8 @@ public final class Metadata {
     private int lastTopicId;
     private int lastShardId;
     private int lastBrokerId;
+    /** Counted on demand, so that a copy of the metadata stays cheap. */
+    private @Nullable Long offsetBytes;
 
     Metadata() {}
 
@@ -332,6 +334,19 @@ public final class Metadata {
         return groupMemberships.findMembership(name);
     }
 
+    long countOffsetBytes() {
+        if (offsetBytes == null) {
+            offsetBytes = consumerGroups.values().stream()
+                    .mapToLong(GroupOffsets::estimateBytes)
+                    .sum();
+        }
+        return offsetBytes;
+    }
+
+    long countMembershipBytes() {
+        return groupMemberships.getTotalBytes();
+    }
+
     public RequestRecords getRequests() {
         return requests;
     }
@@ -427,6 +442,7 @@ public final class Metadata {
         unusedShardIds.forEach(this::deleteShard);
         consumerGroups.replaceAll((name, group) -> group.removeTopic(topicId));
         consumerGroups.values().removeIf(group -> group.offsets().isEmpty());
+        offsetBytes = null;
         topologyVersion++;
     }
 
@@ -463,11 +479,19 @@ public final class Metadata {
     void commitOffsets(GroupOffsets update) {
         GroupOffsets current =
                 consumerGroups.getOrDefault(update.name(), new GroupOffsets(update.name(), 0, List.of()));
-        consumerGroups.put(update.name(), current.mergeOffsets(update));
+        GroupOffsets merged = current.mergeOffsets(update);
+        updateOffsetBytes(consumerGroups.put(update.name(), merged), merged);
     }
 
     void deleteConsumerGroup(String name) {
-        consumerGroups.remove(name);
+        updateOffsetBytes(consumerGroups.remove(name), null);
+    }
+
+    private void updateOffsetBytes(@Nullable GroupOffsets removed, @Nullable GroupOffsets added) {
+        if (offsetBytes != null) {
+            offsetBytes +=
+                    (added == null ? 0 : added.estimateBytes()) - (removed == null ? 0 : removed.estimateBytes());
+        }
     }
 
     void putGroupMembership(String name, GroupMembership membership) {

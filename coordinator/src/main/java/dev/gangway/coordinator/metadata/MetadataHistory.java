@@ -17,9 +17,12 @@ public record MetadataHistory(List<MetadataPosition> termEnds, MetadataPosition 
 
     /** Also true for a position before the oldest recorded term. */
     public boolean containsPosition(MetadataPosition other) {
-        List<MetadataPosition> ends = appendPosition().toList();
-        return other.termNumber() < ends.get(0).termNumber()
-                || ends.stream().anyMatch(end -> end.termId() == other.termId() && !end.precedes(other));
+        return other.termNumber() < appendPosition().findFirst().orElseThrow().termNumber() || recordsPosition(other);
+    }
+
+    /** Whether {@code other} is in one of the recorded terms. */
+    public boolean recordsPosition(MetadataPosition other) {
+        return appendPosition().anyMatch(end -> end.termId() == other.termId() && !end.precedes(other));
     }
 
     MetadataHistory beginTerm(long termId) {

@@ -51,7 +51,9 @@ public final class MetadataStateMachine implements MetadataLog.StateMachine {
         if (bytes == null) {
             return;
         }
-        Command command = MetadataCodec.decodeValue(bytes, Command.class);
+        Command command = active == null
+                ? MetadataCodec.decodeValue(bytes, Command.class)
+                : active.store().decodeCommand(bytes);
         Rollback previousRollback = metadata.getLossRecords().getRollback();
         if (!metadata.applyCommand(command) || active == null) {
             return;

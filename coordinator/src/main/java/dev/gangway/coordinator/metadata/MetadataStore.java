@@ -4,6 +4,7 @@ import dev.gangway.coordinator.consensus.MetadataLog;
 import dev.gangway.protocol.admin.AdminError;
 import dev.gangway.protocol.admin.AdminException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -27,7 +28,8 @@ public final class MetadataStore {
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
     private long pendingBytes;
 
-    private record PendingCommand(long id, int byteCount, Runnable onCommit) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record PendingCommand(Command command, byte[] bytes, Runnable onCommit) {}
 
     MetadataStore(MetadataLog log, RandomGenerator random, Metadata committed) {
         this.log = log;
@@ -68,18 +70,24 @@ public final class MetadataStore {
     public void proposeChanges(List<Change> changes, Runnable onCommit) {
         Command command = new Command(random.nextLong(), proposed.getLastCommandId(), changes);
         byte[] bytes = encodeCheckedCommand(command);
-        proposed.applyCommand(command);
-        pendingCommands.add(new PendingCommand(command.id(), bytes.length, onCommit));
+        Command stored = MetadataCodec.decodeValue(bytes, Command.class);
+        proposed.applyCommand(stored);
+        pendingCommands.add(new PendingCommand(stored, bytes, onCommit));
         pendingBytes += bytes.length;
         CommandFragments.splitCommand(bytes, log.getMaxEntryBytes()).forEach(log::appendCommand);
     }
 
-    /** Throws {@code INVALID} if {@code changes} cannot be stored or replayed, or add a violation of the invariants. */
+    /** Throws {@code INVALID} if {@code changes} cannot be stored or replayed, or cross a limit or an invariant. */
     public void checkChanges(List<Change> changes) {
         encodeCheckedCommand(new Command(0, proposed.getLastCommandId(), changes));
     }
 
     private byte[] encodeCheckedCommand(Command command) {
+        for (Change change : command.changes()) {
+            if (change instanceof Change.CommitEpoch commit) {
+                SizeLimits.checkCommit(proposed, commit);
+            }
+        }
         byte[] bytes;
         Metadata result;
         try {
@@ -91,6 +99,9 @@ public final class MetadataStore {
             result.applyCommand(MetadataCodec.decodeValue(bytes, Command.class));
         } catch (RuntimeException e) {
             throw new AdminException(AdminError.Kind.INVALID, "the command cannot be stored: " + e);
+        }
+        if (command.changes().stream().anyMatch(Change.RecordSchemas.class::isInstance)) {
+            SizeLimits.checkDefinitions(proposed, result, command.changes());
         }
         Set<String> violations = MetadataInvariants.listViolations(result);
         // The end of a rollback adopts what was committed before. The term that follows it repairs any violation.
@@ -114,11 +125,19 @@ public final class MetadataStore {
                 || change instanceof Change.PutGroupMembership;
     }
 
+    /** Returns the proposed object if there is one, so that the proposed and the committed state share their values. */
+    Command decodeCommand(byte[] bytes) {
+        PendingCommand oldest = pendingCommands.peek();
+        return oldest != null && Arrays.equals(oldest.bytes(), bytes)
+                ? oldest.command()
+                : MetadataCodec.decodeValue(bytes, Command.class);
+    }
+
     /** Returns the callback of a command that has just been committed, or null if another term proposed it. */
     @Nullable
     Runnable acknowledgeCommand(long commandId) {
         PendingCommand oldest = pendingCommands.poll();
-        pendingBytes -= oldest == null ? 0 : oldest.byteCount();
-        return oldest != null && oldest.id() == commandId ? oldest.onCommit() : null;
+        pendingBytes -= oldest == null ? 0 : oldest.bytes().length;
+        return oldest != null && oldest.command().id() == commandId ? oldest.onCommit() : null;
     }
 }

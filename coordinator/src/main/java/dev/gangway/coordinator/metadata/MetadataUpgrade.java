@@ -28,6 +28,13 @@ final class MetadataUpgrade {
         }
         if (version < 4 && type == Snapshot.class) {
             record.putArray("commandFragments");
+            convertOrigin(record.at("/lossRecords/origin"));
+        }
+        if (version < 4 && type == Command.class) {
+            record.path("changes").forEach(change -> convertOrigin(change.at("/PutOrigin/origin")));
+        }
+        if (version < 4 && type == JobBackup.class) {
+            record.putArray("formerClusterIds");
         }
         if (version < 3) {
             for (JsonNode source : record.findParents("failoverTimeoutMs")) {
@@ -65,6 +72,12 @@ final class MetadataUpgrade {
         if (version < 4) {
             record.findParents("lastStageId")
                     .forEach(job -> ((ObjectNode) job).put("readBack", JobDefinition.ReadBack.UNCHECKED.name()));
+        }
+    }
+
+    private static void convertOrigin(JsonNode stored) {
+        if (stored instanceof ObjectNode origin) {
+            origin.putObject("admittedDirectories");
         }
     }
 

@@ -6,6 +6,7 @@ import dev.gangway.coordinator.metadata.Change;
 import dev.gangway.coordinator.metadata.GroupOffsets;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.SizeLimits;
 import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.metadata.Transaction;
 import dev.gangway.coordinator.request.RequestFailures;
@@ -17,9 +18,6 @@ import dev.gangway.protocol.control.CoordinatorMessage.Reply;
 import dev.gangway.protocol.control.GroupListing;
 import dev.gangway.protocol.control.GroupMembership;
 import dev.gangway.protocol.control.NodeMessage;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -32,9 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaRequestHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(KafkaRequestHandler.class);
-    private static final long MAX_OFFSET_BYTES = 64 << 20;
-    private static final int BYTES_PER_GROUP = 512;
-    private static final int BYTES_PER_OFFSET = 48;
+    private static final long WARNING_INTERVAL_MS = 10_000;
 
     /** The subject of every topic change in the {@link ChangeFence}. No group has this name. */
     private static final String ALL_TOPICS = "";
@@ -45,6 +41,7 @@ public final class KafkaRequestHandler {
     private final ChangeFence fence;
     private final RepeatedRequests repeatedRequests = new RepeatedRequests();
     private List<Integer> knownTopicIds;
+    private long nextWarningMs;
 
     public KafkaRequestHandler(LeaderClock clock, MetadataStore store, RandomGenerator random, TopicLimit topicLimit) {
         this.clock = clock;
@@ -85,7 +82,7 @@ public final class KafkaRequestHandler {
                     request.requestId(),
                     request.changeNumber(),
                     request.consumerGroup(),
-                    () -> List.of(new Change.PutGroupMembership(request.consumerGroup(), request.membership())));
+                    () -> storeMembership(request));
         }
     }
 
@@ -196,52 +193,27 @@ public final class KafkaRequestHandler {
             return List.of();
         }
         GroupOffsets update = new GroupOffsets(request.consumerGroup(), clock.getWallClockMs(), request.offsets());
-        List<Change> changes = new ArrayList<>();
-        GroupOffsets current = store.getProposed().findConsumerGroup(update.name());
-        if (current == null || estimateBytes(current.mergeOffsets(update)) > estimateBytes(current)) {
-            changes.addAll(evictGroups(current == null ? update : current.mergeOffsets(update)));
-        }
-        changes.add(new Change.CommitOffsets(update));
-        return changes;
+        checkSize(update.name(), () -> SizeLimits.checkOffsets(store.getProposed(), update));
+        return List.of(new Change.CommitOffsets(update));
     }
 
-    /** Returns the deletions that make space for {@code committing}: first of groups without members, oldest first. */
-    private List<Change> evictGroups(GroupOffsets committing) {
-        Metadata metadata = store.getProposed();
-        List<GroupOffsets> others = metadata.getConsumerGroups().stream()
-                .filter(group -> !group.name().equals(committing.name()))
-                .toList();
-        long byteCount = estimateBytes(committing)
-                + others.stream().mapToLong(KafkaRequestHandler::estimateBytes).sum();
-        if (byteCount <= MAX_OFFSET_BYTES) {
-            return List.of();
-        } else if (estimateBytes(committing) > MAX_OFFSET_BYTES / 2) {
-            throw new AdminException(
-                    Kind.INVALID, "the offsets of one group are limited to " + MAX_OFFSET_BYTES / 2 + " bytes");
-        }
-        Iterator<GroupOffsets> candidates = others.stream()
-                .sorted(Comparator.comparing((GroupOffsets group) -> metadata.findGroupMembership(group.name()) != null)
-                        .thenComparingLong(GroupOffsets::commitTimeMs))
-                .iterator();
-        List<Change> deletions = new ArrayList<>();
-        while (byteCount > MAX_OFFSET_BYTES) {
-            GroupOffsets group = candidates.next();
-            LOGGER.warn(
-                    "Evicting the offsets of group={}, since all groups' offsets exceed {} bytes",
-                    group.name(),
-                    MAX_OFFSET_BYTES);
-            deletions.add(new Change.DeleteConsumerGroup(group.name()));
-            byteCount -= estimateBytes(group);
-        }
-        return deletions;
+    private List<Change> storeMembership(NodeMessage.StoreMembership request) {
+        String name = request.consumerGroup();
+        checkSize(name, () -> SizeLimits.checkMembership(store.getProposed(), name, request.membership()));
+        return List.of(new Change.PutGroupMembership(name, request.membership()));
     }
 
-    private static long estimateBytes(GroupOffsets group) {
-        return BYTES_PER_GROUP
-                + group.offsets().stream()
-                        .mapToLong(
-                                offset -> BYTES_PER_OFFSET + offset.metadata().length())
-                        .sum();
+    /** Kafka's responses carry only an error code, so the cause is logged. */
+    private void checkSize(String groupName, Runnable check) {
+        try {
+            check.run();
+        } catch (AdminException e) {
+            if (clock.getTimeMs() >= nextWarningMs) {
+                nextWarningMs = clock.getTimeMs() + WARNING_INTERVAL_MS;
+                LOGGER.warn("Refusing group={}: {}; delete unused groups", groupName, e.getMessage());
+            }
+            throw e;
+        }
     }
 
     private void validateOffset(ConsumerOffset offset) {

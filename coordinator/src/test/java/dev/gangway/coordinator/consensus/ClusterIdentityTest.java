@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.gangway.runtime.Address;
 import dev.gangway.testsupport.TestPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,39 @@ class ClusterIdentityTest {
 
         assertSameCluster();
         assertThat(cluster.getDataDirectory("coordinator-1").resolve("foreign")).isNotEmptyDirectory();
+    }
+
+    /** The coordinators cannot tell this from one foreign directory among three. */
+    @Test
+    void directoryThatTwoOfAnotherClusterOnTheSameAddressesOutvoteCanBeMovedBack() throws IOException {
+        writeCluster(3);
+        for (String nodeId : cluster.getNodeIds()) {
+            other.assignAddress(nodeId, cluster.createConfig(nodeId).getAddress(nodeId));
+        }
+        other.startAll();
+        other.commitValues(1);
+        other.waitUntilConverged();
+        other.stopAll();
+        other.copyDisk("coordinator-0", cluster);
+        other.startAll();
+        other.waitUntilConverged();
+        other.stopAll();
+
+        for (String nodeId : cluster.getNodeIds()) {
+            cluster.eraseDisk(nodeId);
+        }
+        Files.move(
+                other.getDataDirectory("coordinator-0").resolve("foreign"),
+                Files.createDirectories(cluster.getDataDirectory("coordinator-0"))
+                        .resolve("incarnations"));
+        cluster.startAll();
+
+        cluster.assertWaiting("coordinator-0", "another cluster's on coordinator-1, coordinator-2");
+        cluster.getReplica("coordinator-0")
+                .getLog()
+                .giveConsent(Consent.DATA_LOSS)
+                .join();
+        assertSameCluster();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.gangway.coordinator.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -27,16 +28,20 @@ class GroupMembershipsTest {
     private final Metadata metadata = new Metadata();
 
     @Test
-    void dropsTheOldestMembershipAlsoAfterASnapshot() {
-        for (int index = GroupMemberships.MAX_GROUP_COUNT; index > 0; index--) {
+    void keepsTheGroupsOfThreeLogNodesAndRefusesAtTheLimit() {
+        int groupCount = (int) (SizeLimits.MAX_MEMBERSHIP_BYTES / GroupMemberships.estimateBytes(MEMBERSHIP));
+        assertThat(groupCount).isGreaterThan(3 * 16_384);
+        for (int index = 0; index < groupCount; index++) {
+            SizeLimits.checkMembership(metadata, "group-" + index, MEMBERSHIP);
             metadata.putGroupMembership("group-" + index, MEMBERSHIP);
         }
         Metadata restored = new Metadata(
                 MetadataCodec.decodeValue(MetadataCodec.encodeValue(metadata.toSnapshot()), Snapshot.class));
-        restored.putGroupMembership("new", MEMBERSHIP);
-        assertThat(restored.findGroupMembership("group-" + GroupMemberships.MAX_GROUP_COUNT))
-                .isNull();
-        assertThat(restored.findGroupMembership("group-1"))
+
+        assertThatThrownBy(() -> SizeLimits.checkMembership(restored, "new", MEMBERSHIP))
+                .hasMessageContaining("limit of 32 MiB");
+        SizeLimits.checkMembership(restored, "group-0", MEMBERSHIP);
+        assertThat(restored.findGroupMembership("group-0"))
                 .usingRecursiveComparison()
                 .isEqualTo(MEMBERSHIP);
     }

@@ -198,9 +198,9 @@ final class ConsumerGroup {
     }
 
     /** Sends the waiting members to look for the group's node again. */
-    void close() {
+    void close(Errors error) {
         setState(GroupState.DEAD);
-        members.values().forEach(member -> failRequests(member, Errors.NOT_COORDINATOR));
+        members.values().forEach(member -> failRequests(member, error));
     }
 
     boolean isUnused() {

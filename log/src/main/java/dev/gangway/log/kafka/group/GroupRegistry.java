@@ -192,6 +192,8 @@ public final class GroupRegistry {
         sendChange(loaded, change, reply -> {
             if (reply.status() == Reply.Status.OK) {
                 onStored.run();
+            } else if (reply.status() == Reply.Status.INVALID) {
+                dropGroup(loaded, Errors.GROUP_MAX_SIZE_REACHED);
             } else {
                 dropGroup(loaded);
             }
@@ -199,8 +201,12 @@ public final class GroupRegistry {
     }
 
     private void dropGroup(LoadedGroup loaded) {
+        dropGroup(loaded, Errors.NOT_COORDINATOR);
+    }
+
+    private void dropGroup(LoadedGroup loaded, Errors error) {
         if (groups.remove(loaded.id, loaded)) {
-            loaded.group.close();
+            loaded.group.close(error);
         }
     }
 
