@@ -4,7 +4,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One thread with its clocks, timers and random source. All protocol state belongs to exactly one event loop. An
- * exception that escapes a task or a callback is an invariant violation and ends the process.
+ * exception that escapes a task or a callback is an invariant violation and ends the process. A worker
+ * confines that of a job's task to the job.
  */
 public interface EventLoop {
     /** Monotonic time. Only differences are meaningful. */
@@ -35,6 +36,11 @@ public interface EventLoop {
     /** Runs {@code task} after this loop's sockets have been polled once more, and the frames of that poll delivered. */
     default void executeAfterReads(Runnable task) {
         scheduleTask(0, task);
+    }
+
+    /** Runs {@code task} at once, on the calling thread, and treats an exception like that of any task of this loop. */
+    default void runInline(Runnable task) {
+        task.run();
     }
 
     RandomGenerator getRandom();

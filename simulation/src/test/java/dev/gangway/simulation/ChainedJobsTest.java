@@ -6,6 +6,7 @@ import dev.gangway.protocol.admin.AdminRequest;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.SourceBuilder;
+import dev.gangway.protocol.job.WindowRules;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
@@ -134,6 +135,29 @@ class ChainedJobsTest {
         fixture.submitJob(createReader("writer-unique", "time", "merchant"));
         fixture.waitForJob("reader", status -> status.state() == JobState.FINISHED);
 
+        fixture.assertRows("chained", "merchant", EARLIEST);
+    }
+
+    @Test
+    void includedEventTimeIsOnTimeInTheReader() {
+        WindowRules rules = new WindowRules(List.of(), null, List.of(), null, List.of("time", "merchant"));
+        fixture.submitJob(createWriter(
+                JobSpec.Mode.LIVE,
+                new JobSpec.Window(
+                        0,
+                        "card",
+                        List.of(4_000L),
+                        List.of("count_4s"),
+                        1_000,
+                        JobSpec.Emit.ON_EVENT,
+                        "cards",
+                        rules)));
+        fixture.submitJob(createReader("cards", "time", "merchant"));
+        fixture.startTraffic();
+        base.runForSeconds(4);
+        fixture.stopSending("reader");
+
+        assertThat(fixture.readRows("reader-exceptions")).isEmpty();
         fixture.assertRows("chained", "merchant", EARLIEST);
     }
 }

@@ -14,12 +14,16 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.simulatedruntime.SimulatedHost;
 import dev.gangway.simulation.cluster.ConsensusGroup;
 import dev.gangway.simulation.cluster.SimulatedSchemaRegistry;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.SchemaCompatibility;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -308,5 +312,88 @@ class SchemaRegistryTest {
                 .map(topic -> base.callAdmin((service, requestId) -> service.getTopicSchema(topic))
                         .registryUrl())
                 .containsOnly("http://moved");
+    }
+
+    @Test
+    void idThatWasOnceMissingGetsTheSameSecond() {
+        submitJob();
+        int id = registry.addSchema(VERSION_1) + 1;
+        sendEvent(id, VERSION_2);
+        base.runForSeconds(5);
+        sendEvent(id, VERSION_2);
+        base.simulator.runFor(Duration.ofMillis(600));
+        assertThat(registry.addSchema(VERSION_2)).isEqualTo(id);
+        fixture.stopSending("job");
+
+        assertThat(readField("cards", "card")).containsExactly(1L);
+    }
+
+    @Test
+    void updateOfASuspendedJobLeavesItsBacklogTheFormerSchema() {
+        String required = createSchema("id", "card", "time", "amount");
+        submitJob();
+        base.callAdmin((service, requestId) -> service.suspendJob(new AdminRequest.ChangeJob(requestId, "job")));
+        base.runForSeconds(2);
+        sendEvent(VERSION_1);
+        base.runForSeconds(1);
+        fixture.updateJob(createJob(required, CountingFixture.createWindow("card", "cards")));
+        base.runForSeconds(1);
+        sendEvent(required);
+        sendEvent(VERSION_1);
+        base.callAdmin((service, requestId) -> service.resumeJob(new AdminRequest.ChangeJob(requestId, "job")));
+        fixture.stopSending("job");
+
+        assertThat(readField("cards", "card")).containsExactly(0L, 1L);
+        assertThat(fixture.readRows("job-exceptions"))
+                .singleElement()
+                .asString()
+                .contains("field amount");
+    }
+
+    private static String createEnumSchema(String... symbols) {
+        return SchemaBuilder.record("Event")
+                .fields()
+                .requiredLong("id")
+                .requiredLong("time")
+                .name("channel")
+                .type(Schema.createEnum("Channel", null, null, List.of(symbols)))
+                .noDefault()
+                .endRecord()
+                .toString();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsOfAnAppendedEnumSymbolDecodeByTheirSchemaId(boolean included) throws IOException {
+        JobSpec.Window window = new JobSpec.Window(
+                0,
+                included ? "id" : "channel",
+                List.of(1_000L),
+                List.of("count_1s"),
+                1,
+                JobSpec.Emit.ON_EVENT,
+                "cards",
+                new WindowRules(List.of(), null, List.of(), null, included ? List.of("channel") : List.of()));
+        // The value of "channel" is the event's id, and so the index of the newest symbol.
+        fixture.submitJob(createJob(createEnumSchema("POS"), window));
+        sendEvent(createEnumSchema("POS"));
+        base.runForSeconds(1);
+        String extended = createEnumSchema("POS", "ATM");
+        fixture.updateJob(createJob(extended, window));
+        base.runForSeconds(1);
+        sendEvent(extended);
+        fixture.stopSending("job");
+
+        List<String> channels = new ArrayList<>();
+        for (byte[] value : fixture.readValues("cards")) {
+            Schema schema = new Schema.Parser().parse(registry.getSchema(SchemaPrefix.readId(value, 0, value.length)));
+            var decoder = DecoderFactory.get()
+                    .binaryDecoder(value, SchemaPrefix.BYTES, value.length - SchemaPrefix.BYTES, null);
+            channels.add(new GenericDatumReader<GenericRecord>(schema)
+                    .read(null, decoder)
+                    .get("channel")
+                    .toString());
+        }
+        assertThat(channels).containsExactlyInAnyOrder("POS", "ATM");
     }
 }

@@ -67,14 +67,13 @@ final class DataLoop {
                         && members.get(index).loopIndex() == loopIndex)
                 .findFirst()
                 .orElse(-1);
-        getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex, reports);
+        getOrCreateHost(deployment.jobId()).prepareAttempt(deployment, memberIndex);
     }
 
     void runOnMember(long jobId, Consumer<GroupMember> action) {
         JobHost host = hostsByJobId.get(jobId);
-        GroupMember member = host == null ? null : host.getMember();
-        if (member != null) {
-            action.accept(member);
+        if (host != null) {
+            host.runOnMember(action);
         }
     }
 
@@ -112,16 +111,17 @@ final class DataLoop {
         memoryGrowth.recordUsage(readOwnedBytes());
         List<NodeMessage.MemberProgress> progress = new ArrayList<>();
         for (JobHost host : hostsByJobId.values()) {
-            GroupMember member = host.getMember();
-            if (member != null && member.isRunning()) {
-                progress.add(member.readProgress(withMetrics ? member.readMetrics(host.getMemoryBytes()) : null));
-            }
+            host.runOnMember(member -> {
+                if (member.isRunning()) {
+                    progress.add(member.readProgress(withMetrics ? member.readMetrics(host.getMemoryBytes()) : null));
+                }
+            });
         }
         return progress;
     }
 
     private JobHost getOrCreateHost(long jobId) {
-        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, config.standbyCopies()));
+        return hostsByJobId.computeIfAbsent(jobId, key -> new JobHost(services, config.standbyCopies(), reports));
     }
 
     /** An operator is in the middle of an update, so the check follows as a task. */

@@ -19,20 +19,34 @@ import org.slf4j.LoggerFactory;
 final class JobHost {
     private static final Logger LOG = LoggerFactory.getLogger(JobHost.class);
 
-    private final LoopServices services;
+    private final LoopServices loopServices;
+    private final Consumer<NodeMessage.AttemptReport> reports;
     private final boolean keepsStandbyCopies;
 
     private final ReplicaStore state;
+
+    /** Its loop passes exceptions to {@link #handleException}. Each attempt has its own. */
+    private LoopServices services;
+
+    /** Identifies the attempt that {@link #services} belongs to; null before the first, and after an exception. */
+    private @Nullable Deployment activeDeployment;
+
+    /** Whether an exception may have left a replica partly updated. */
+    private boolean stateDamaged;
+
     private @Nullable GroupMember member;
     private @Nullable Standbys standbys;
     private @Nullable Preload preload;
     private List<KeyGroupId> standbyIds = List.of();
     private List<KeyGroupId> preloadedIds = List.of();
 
-    JobHost(LoopServices services, boolean keepsStandbyCopies) {
-        this.services = services;
+    /** {@code reports} receives the messages for the coordinator. */
+    JobHost(LoopServices loopServices, boolean keepsStandbyCopies, Consumer<NodeMessage.AttemptReport> reports) {
+        this.loopServices = loopServices;
+        this.reports = reports;
+        services = loopServices;
         this.keepsStandbyCopies = keepsStandbyCopies;
-        state = new ReplicaStore(services.memory());
+        state = new ReplicaStore(loopServices.memory());
     }
 
     @Nullable
@@ -40,9 +54,53 @@ final class JobHost {
         return member;
     }
 
+    /** Runs {@code action} if the job has a member here. */
+    void runOnMember(Consumer<GroupMember> action) {
+        GroupMember current = member;
+        if (current != null) {
+            services.loop().runInline(() -> action.accept(current));
+        }
+    }
+
     /** {@code memberIndex} is -1 if the attempt has no task on this loop. A new attempt ends the preload. */
-    void prepareAttempt(Deployment deployment, int memberIndex, Consumer<NodeMessage.AttemptReport> reports) {
+    void prepareAttempt(Deployment deployment, int memberIndex) {
         close();
+        activateDeployment(deployment);
+        services.loop().runInline(() -> createMember(deployment, memberIndex));
+    }
+
+    private void activateDeployment(Deployment deployment) {
+        dropDamagedState();
+        activeDeployment = deployment;
+        services =
+                loopServices.replaceLoop(new JobLoop(loopServices.loop(), error -> handleException(deployment, error)));
+    }
+
+    /** Ends the attempt. The caller's stack may still use the state, so that is freed later. */
+    @SuppressWarnings("ReferenceEquality") // A preload and its attempt may have equal deployments.
+    private void handleException(Deployment deployment, Throwable error) {
+        loopServices.policy().observeException(error);
+        LOG.error("Exception in job={} attempt={}", deployment.spec().name(), deployment.attempt(), error);
+        if (deployment == activeDeployment) {
+            activeDeployment = null;
+            stateDamaged = true;
+            if (preload != null) {
+                preload.abandonPreload();
+            }
+            close();
+            loopServices.loop().executeTask(this::dropDamagedState);
+            reports.accept(new NodeMessage.TaskCrashed(deployment.attempt(), error.toString()));
+        }
+    }
+
+    private void dropDamagedState() {
+        if (stateDamaged) {
+            stateDamaged = false;
+            state.retainCopies(Set.of());
+        }
+    }
+
+    private void createMember(Deployment deployment, int memberIndex) {
         standbyIds =
                 keepsStandbyCopies && memberIndex >= 0 ? Standbys.listKeyGroups(deployment, memberIndex) : List.of();
         if (state.hasStateAhead(deployment.base().watermark())) {
@@ -61,6 +119,9 @@ final class JobHost {
 
     /** Replaces the preload. {@code completionListener} runs when the copies of {@code ids} are up to date. */
     void startPreload(Deployment deployment, List<KeyGroupId> ids, boolean sharesLoop, Runnable completionListener) {
+        if (activeDeployment == null) {
+            activateDeployment(deployment);
+        }
         closePreload();
         preloadedIds = ids.stream().filter(id -> !state.isOwned(id)).toList();
         Set<KeyGroupId> copyIds = new HashSet<>(standbyIds);

@@ -18,8 +18,8 @@ record InputSchemas(Workload workload) {
         return new SchemaRegistry(
                 "http://localhost",
                 List.of(
-                        new WriterSchema(JOB_SCHEMA_ID, Long.MIN_VALUE, buildSchema(false)),
-                        new WriterSchema(OTHER_SCHEMA_ID, Long.MIN_VALUE, buildSchema(true))),
+                        new WriterSchema(JOB_SCHEMA_ID, Long.MIN_VALUE, Long.MIN_VALUE, buildSchema(false)),
+                        new WriterSchema(OTHER_SCHEMA_ID, Long.MIN_VALUE, Long.MIN_VALUE, buildSchema(true))),
                 Map.of(1, 11, 2, 12));
     }
 

@@ -176,11 +176,9 @@ final class JobDefinitions {
                     window,
                     removed.outputTopicId(),
                     window.findWindowStart(removed.window().findRowTime(removed.historyStart())));
-            if (!JobUpdates.hasSameSizes(removed.window(), window)) {
-                Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
-                transaction.addChange(
-                        new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
-            }
+            Topic topic = transaction.getMetadata().getTopic(removed.outputTopicId());
+            transaction.addChange(
+                    new Change.PutTopic(topic.replaceSchema(OutputSchemas.buildCountSchema(spec, window))));
         }
         if (!JobSwitches.hasStarted(job)) {
             return stage;

@@ -17,6 +17,8 @@ import dev.gangway.coordinator.placement.WorkerSlots;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.scheduling.JobSwitches;
 import dev.gangway.coordinator.scheduling.JobTransitions;
+import dev.gangway.coordinator.scheduling.RowSchemas;
+import dev.gangway.coordinator.scheduling.RowTimes;
 import dev.gangway.coordinator.scheduling.Scheduler;
 import dev.gangway.coordinator.scheduling.WorkerPool;
 import dev.gangway.coordinator.topic.TopicOperations;
@@ -70,7 +72,7 @@ final class JobOperations {
         }
         long jobId = metadata.getNextJobId();
         Topic input = metadata.findTopic(file.source().topic());
-        JobSpec spec = JobSchemas.resolveSchema(input, file);
+        JobSpec spec = RowTimes.adoptRowTimes(metadata, input, JobSchemas.resolveSchema(input, file));
         JobDefinition definition;
         try {
             definition = JobDefinitions.defineJob(transaction, jobId, spec, clock.getWallClockMs());
@@ -112,7 +114,7 @@ final class JobOperations {
         }
         JobSpec spec = JobUpdates.mergeUpdate(job.definition(), request);
         Topic input = metadata.getTopic(job.definition().inputTopicId());
-        JobSpec.Source merged = JobSchemas.mergeSchema(input, job, update);
+        JobSpec.Source merged = JobSchemas.mergeSchema(input, job, update, clock.getWallClockMs());
         spec = spec.replaceSource(spec.source().replaceSchema(merged.schema(), merged.decoding()));
         if (JobSwitches.hasStarted(job)) {
             spec = spec.replaceDecoding(
@@ -191,6 +193,9 @@ final class JobOperations {
             requireSlotsForUpdate(metadata, job, spec);
         }
         transaction.addChange(new Change.DefineJob(job.id(), definition, clock.getWallClockMs()));
+        if (schemaChanged) {
+            RowSchemas.renewRowSchemas(transaction, job.id());
+        }
         changeCopyCount(transaction, metadata.getJob(job.id()));
         // Planned moves rescale two running copies, one at a time.
         boolean movesLater = !changesRows

@@ -16,10 +16,9 @@ import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import dev.gangway.protocol.registry.SchemaRegistry;
-import java.util.ArrayList;
+import java.util.List;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -108,7 +107,7 @@ final class JobSchemas {
     }
 
     /** The source of {@code job} after an update with the file {@code update}, which has the same format. */
-    static JobSpec.Source mergeSchema(Topic input, Job job, JobSpec update) {
+    static JobSpec.Source mergeSchema(Topic input, Job job, JobSpec update, long timeMs) {
         String oldText = job.spec().source().schema();
         if (oldText == null) {
             return job.spec().source();
@@ -117,7 +116,7 @@ final class JobSchemas {
         Schema requested =
                 AvroSchemas.parseSchema(requireNonNull(update.source().schema()));
         if (job.spec().source().decoding().registry() != null) {
-            return replaceReaderSchema(job, requested);
+            return replaceReaderSchema(job, requested, timeMs);
         }
         if (!hasEqualPrefix(old, requested)
                 && (input.schemaDeclared() || input.info().kind() == TopicKind.OUTPUT)) {
@@ -155,7 +154,7 @@ final class JobSchemas {
     }
 
     /** With a registry, fields may be added, removed and reordered. The job's state and rows depend on their types. */
-    private static JobSpec.Source replaceReaderSchema(Job job, Schema requested) {
+    private static JobSpec.Source replaceReaderSchema(Job job, Schema requested, long timeMs) {
         JobSpec.Source source = job.spec().source();
         String oldText = requireNonNull(source.schema());
         if (AvroSchemas.parseSchema(oldText).toString().equals(requested.toString())) {
@@ -165,7 +164,7 @@ final class JobSchemas {
                         Stream.of(oldText),
                         source.decoding().formerSchemas().stream().map(Decoding.FormerSchema::schema))
                 .forEach(text -> requireEqualTypes("", AvroSchemas.parseSchema(text), requested, new HashSet<>()));
-        return switchSchema(job, requested);
+        return switchSchema(job, requested, timeMs);
     }
 
     private static void requireEqualTypes(String path, Schema oldType, Schema newType, Set<String> visitedRecords) {
@@ -236,26 +235,23 @@ final class JobSchemas {
         Schema old = AvroSchemas.parseSchema(requireNonNull(source.schema()));
         return schema.getFields().size() <= old.getFields().size()
                 ? source
-                : switchSchema(job, AvroSchemas.appendFields(old, schema));
+                : switchSchema(job, AvroSchemas.appendFields(old, schema), Watermarks.MIN);
     }
 
-    private static JobSpec.Source switchSchema(Job job, Schema schema) {
+    /** A record with an append time below {@code fromAppendMs} keeps the former schema, even if the job has yet to read it. */
+    private static JobSpec.Source switchSchema(Job job, Schema schema, long fromAppendMs) {
         JobSpec.Source source = job.spec().source();
         String oldText = requireNonNull(source.schema());
         if (hasFixedInput(job)) {
             throw new AdminException(Kind.INVALID, "source.schema cannot be updated in a backfill; submit it again");
         }
-        List<Decoding.FormerSchema> formerSchemas =
-                new ArrayList<>(source.decoding().formerSchemas());
-        formerSchemas.add(new Decoding.FormerSchema(
-                oldText, JobSwitches.hasStarted(job) ? Decoding.FormerSchema.NEXT_SWITCH : Watermarks.MIN));
+        boolean started = JobSwitches.hasStarted(job);
         return source.replaceSchema(
                 schema.toString(),
-                new Decoding(
-                        source.decoding().legacyRules(),
-                        List.copyOf(formerSchemas),
-                        source.decoding().registry(),
-                        source.decoding().updates(),
-                        source.decoding().readsOutput()));
+                source.decoding()
+                        .addFormerSchema(new Decoding.FormerSchema(
+                                oldText,
+                                started ? Decoding.FormerSchema.NEXT_SWITCH : Watermarks.MIN,
+                                started ? fromAppendMs : Watermarks.MIN)));
     }
 }

@@ -50,7 +50,7 @@ final class LiveContinuation {
         }
         require(
                 Objects.equals(
-                                JobSchemas.mergeSchema(input, replaceSpec(job, merged), update)
+                                JobSchemas.mergeSchema(input, replaceSpec(job, merged), update, timeMs)
                                         .schema(),
                                 merged.source().schema())
                         && merged.replicas().equals(old.spec().replicas())

@@ -159,6 +159,7 @@ public final class AttemptDriver {
                 && !stopped
                 && metadata.findFence(job).endWatermark() != null
                 && !job.awaitsFirstCopy()
+                && !Deployments.findRules(metadata, job).awaitsUpgrade()
                 && hasOutputSchemaIds()) {
             fenced = true;
             deployment = buildCurrentDeployment();

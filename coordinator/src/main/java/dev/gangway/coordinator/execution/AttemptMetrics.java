@@ -101,7 +101,10 @@ public final class AttemptMetrics {
                 .mapToLong(sample -> sample.metrics().maxLatenessMs())
                 .max()
                 .orElse(0);
-        return latenessMs == 0 ? null : deployment.spec().source().maxOutOfOrdernessMs() + latenessMs;
+        JobSpec.Source source = deployment.spec().source();
+        // The setting has no effect on the watermark that another job's rows give.
+        boolean followsWriter = source.decoding().readsOutput() && source.mode() != JobSpec.Mode.BACKFILL;
+        return latenessMs == 0 || followsWriter ? null : source.maxOutOfOrdernessMs() + latenessMs;
     }
 
     public @Nullable Long countRows(int stageId) {

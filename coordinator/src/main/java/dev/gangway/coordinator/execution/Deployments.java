@@ -8,6 +8,7 @@ import dev.gangway.coordinator.metadata.JobDefinition;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.TaskGroup;
 import dev.gangway.protocol.cluster.Deployment;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -46,7 +47,10 @@ final class Deployments {
                 job.id(),
                 job.attempt().number(),
                 spec.replaceStages(spec.name(), spec.deduplicate(), windows)
-                        .replaceRegistry(metadata.findRegistry(job)),
+                        .replaceDecoding(spec.source()
+                                .decoding()
+                                .replaceRegistry(metadata.findRegistry(job))
+                                .replaceRules(findRules(metadata, job))),
                 members,
                 definition.inputTopicId(),
                 definition.exceptionsTopicId(),
@@ -64,6 +68,16 @@ final class Deployments {
                         findEndWatermark(job, fence),
                         definition.parentId() != 0),
                 job.committed());
+    }
+
+    /** A fill and the definition before a pending switch have only copies of the job's rules. */
+    static DecodingRules findRules(Metadata metadata, Job job) {
+        long parentId = job.definition().parentId();
+        return (parentId == 0 ? job : metadata.getJob(parentId))
+                .spec()
+                .source()
+                .decoding()
+                .rules();
     }
 
     /** A fill's stages start only when its first commit has shown how much input is retained. */

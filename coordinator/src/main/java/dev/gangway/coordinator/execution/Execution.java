@@ -7,6 +7,7 @@ import dev.gangway.coordinator.membership.Exclusions;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.membership.SlowNodeDetector;
 import dev.gangway.coordinator.membership.WorkerSession;
+import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.MetadataStore;
 import dev.gangway.protocol.control.NodeMessage;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ public final class Execution {
     private static final int MAX_REASON_LENGTH = 1_000;
 
     private final LeaderClock clock;
+    private final MetadataStore store;
     private final Membership membership;
     private final AttemptDriver driver;
     private final StallDetector stalls;
@@ -43,6 +45,10 @@ public final class Execution {
     private @Nullable String reportedError;
     private @Nullable AttemptFailure failure;
     private boolean stopped;
+    private boolean crashed;
+
+    /** The committed watermark at the last exception in a task, of this execution or an earlier one. */
+    private @Nullable Long crashWatermark;
 
     /** If the job's {@code previous} execution ended in an early error, its backoff carries over. */
     Execution(
@@ -55,6 +61,8 @@ public final class Execution {
         this.clock = clock;
         this.membership = membership;
         this.driver = driver;
+        this.store = store;
+        crashWatermark = previous == null ? null : previous.crashWatermark;
         earlierErrorCount = previous == null ? 0 : previous.countConsecutiveErrors();
         this.failureListener = failureListener;
         stalls = new StallDetector(clock, store, membership, driver);
@@ -159,6 +167,8 @@ public final class Execution {
     void handleReport(WorkerSession session, NodeMessage.AttemptReport report) {
         if (report instanceof NodeMessage.AttemptFailed error) {
             handleError(session, error);
+        } else if (report instanceof NodeMessage.TaskCrashed crash) {
+            handleCrash(session, crash);
         } else if (failure != null) {
             return;
         } else if (report instanceof NodeMessage.EpochPrepared epoch) {
@@ -177,15 +187,31 @@ public final class Execution {
         }
     }
 
+    /** The job is the cause, so no worker is suspected. It fails if it has committed nothing since its last crash. */
+    private void handleCrash(WorkerSession session, NodeMessage.TaskCrashed crash) {
+        Job job = store.getCommitted().findJob(driver.getJobId());
+        if (job != null && !crashed) {
+            crashed = true;
+            long watermark = job.committed().watermark();
+            boolean repeated = crashWatermark != null && crashWatermark == watermark;
+            crashWatermark = watermark;
+            String cause = describeCause(session, "internal error: " + crash.exception());
+            failAttempt(new AttemptFailure(null, cause, repeated));
+        }
+    }
+
+    private static String describeCause(WorkerSession session, String reason) {
+        // A cut within a surrogate pair would leave a string that cannot be stored.
+        return "worker " + session.getNodeId() + ": "
+                + reason.codePoints()
+                        .limit(MAX_REASON_LENGTH)
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining());
+    }
+
     private void handleError(WorkerSession session, NodeMessage.AttemptFailed error) {
         String workerId = session.getNodeId();
-        // A cut within a surrogate pair would leave a string that cannot be stored.
-        String reason = error.reason()
-                .codePoints()
-                .limit(MAX_REASON_LENGTH)
-                .mapToObj(Character::toString)
-                .collect(Collectors.joining());
-        String cause = "worker " + workerId + ": " + reason;
+        String cause = describeCause(session, error.reason());
         if (error.fatal()) {
             failAttempt(new AttemptFailure(workerId, cause, true, error.outOfMemory()));
             return;

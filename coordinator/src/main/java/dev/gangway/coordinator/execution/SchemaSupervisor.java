@@ -39,7 +39,7 @@ public final class SchemaSupervisor {
     private static final long CHECK_INTERVAL_MS = 50;
     private static final long RETRY_DELAY_MS = 500;
 
-    /** A registry's followers learn of a new schema within this time. A missing id is not requested again within it. */
+    /** A registry's followers learn of a new schema within this time. */
     private static final long PROPAGATION_MS = 1_000;
 
     /** Above this count of missing ids, those that the job has passed are removed. */
@@ -93,7 +93,7 @@ public final class SchemaSupervisor {
             if (entry != null && entry.coversRecord(message.appendTimeMs())) {
                 entries.add(entry);
             } else if (activeRequests.add(request)) {
-                boolean propagated = entry != null || clock.getWallClockMs() - message.appendTimeMs() >= PROPAGATION_MS;
+                boolean propagated = clock.getWallClockMs() - message.appendTimeMs() >= PROPAGATION_MS;
                 fetchSchema(registry.url(), request, message.appendTimeMs(), propagated, executor.findExecution(job));
             }
         }
@@ -104,6 +104,8 @@ public final class SchemaSupervisor {
 
     private void fetchSchema(
             String url, Request request, long appendTimeMs, boolean propagated, @Nullable Execution execution) {
+        // A denial says nothing about the records that were appended shortly before it.
+        long decidedThroughMs = Math.max(appendTimeMs, clock.getWallClockMs() - PROPAGATION_MS);
         awaitAnswer(request, service.fetchSchema(url, request.id()), (job, schema) -> {
             if (schema.isEmpty() && !propagated) {
                 clock.scheduleMs(PROPAGATION_MS, () -> fetchSchema(url, request, appendTimeMs, true, execution));
@@ -114,7 +116,8 @@ public final class SchemaSupervisor {
             long missingThroughMs = old == null ? Long.MIN_VALUE : old.missingThroughMs();
             WriterSchema entry = new WriterSchema(
                     request.id(),
-                    schema.isEmpty() ? appendTimeMs + PROPAGATION_MS : missingThroughMs,
+                    schema.isEmpty() ? Math.max(missingThroughMs, decidedThroughMs) : missingThroughMs,
+                    old == null ? Long.MIN_VALUE : old.rejectedThroughMs(),
                     schema.orElse(null));
             store.proposeChanges(
                     List.of(new Change.RecordSchemas(
@@ -135,12 +138,12 @@ public final class SchemaSupervisor {
     private static List<Integer> listRemovableIds(Job job, SchemaRegistry registry) {
         List<WriterSchema> missing = registry.writerSchemas().stream()
                 .filter(entry -> entry.schema() == null)
-                .sorted(Comparator.comparingLong(WriterSchema::missingThroughMs))
+                .sorted(Comparator.comparingLong(WriterSchema::findDecidedThroughMs))
                 .toList();
         long passedMs = job.committed().watermark() - job.spec().computeReadBackMs();
         return missing.stream()
                 .limit(Math.max(0, missing.size() - MAX_MISSING_ID_COUNT))
-                .filter(entry -> entry.missingThroughMs() < passedMs)
+                .filter(entry -> entry.findDecidedThroughMs() < passedMs)
                 .map(WriterSchema::id)
                 .toList();
     }
@@ -180,20 +183,32 @@ public final class SchemaSupervisor {
                 || !activeRequests.add(request)) {
             return;
         }
-        // The topic lacks its schema if the coordinators have continued from old metadata.
-        JobDefinition definition =
-                job.definition().findStage(stage.stageId()) != null ? job.definition() : job.findRunningDefinition();
-        String schema =
-                requireNonNull(OutputSchemas.buildCountSchema(definition.spec(), definition.findWindow(stage.stageId()))
-                        .schema());
+        String schema = requireNonNull(buildRowSchema(job, stage.stageId()));
         awaitAnswer(
                 request,
                 service.registerSchema(
                         registry.url(), SchemaRegistry.buildSubject(topic.info().name()), schema),
-                (current, id) -> store.proposeChanges(
-                        List.of(new Change.RecordSchemas(
-                                current.id(), List.of(), List.of(), Map.of(stage.stageId(), id))),
-                        () -> activeRequests.remove(request)));
+                (current, id) -> {
+                    if (schema.equals(buildRowSchema(current, stage.stageId()))) {
+                        store.proposeChanges(
+                                List.of(new Change.RecordSchemas(
+                                        current.id(), List.of(), List.of(), Map.of(stage.stageId(), id))),
+                                () -> activeRequests.remove(request));
+                    } else {
+                        // An update has changed or removed the stage since the request.
+                        activeRequests.remove(request);
+                    }
+                });
+    }
+
+    /** The topic lacks this schema if the coordinators have continued from old metadata. Null if there is no such stage. */
+    private static @Nullable String buildRowSchema(Job job, int stageId) {
+        JobDefinition definition =
+                job.definition().findStage(stageId) != null ? job.definition() : job.findRunningDefinition();
+        return definition.findStage(stageId) == null
+                ? null
+                : OutputSchemas.buildCountSchema(definition.spec(), definition.findWindow(stageId))
+                        .schema();
     }
 
     /** Calls {@code handler} on the event loop with the proposed job, if the term and the job still exist. */

@@ -16,6 +16,7 @@ import dev.gangway.protocol.cluster.ShardDeletions;
 import dev.gangway.protocol.cluster.ShardInfo;
 import dev.gangway.protocol.cluster.SourceCheckpoint;
 import dev.gangway.protocol.control.GroupMembership;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import dev.gangway.protocol.registry.WriterSchema;
@@ -229,6 +230,18 @@ public sealed interface Change {
                 // Starts the attempts that wait for an output id, and renews the log nodes' copies of the job.
                 metadata.advanceTopologyVersion();
             }
+        }
+    }
+
+    /** Replaces what the coordinators have recorded about the decoding of the job's input. */
+    record PutDecoding(long jobId, Decoding decoding) implements Change {
+        @Override
+        public void applyTo(Metadata metadata) {
+            Job job = metadata.getJob(jobId);
+            metadata.putJob(job.replaceDefinition(
+                    job.definition().replaceStages(job.spec().replaceDecoding(decoding), stage -> stage)));
+            // Starts the attempts that wait for the rules, and renews the log nodes' copies of the job.
+            metadata.advanceTopologyVersion();
         }
     }
 

@@ -5,11 +5,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.gangway.protocol.cluster.TopicInfo;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
+import dev.gangway.protocol.job.Watermarks;
 
 /** Adds to a stored command or snapshot the fields that its version did not have. */
 final class MetadataUpgrade {
+    private static final JsonNode FORMER_RULES = new ObjectMapper().valueToTree(DecodingRules.FORMER);
+
     private MetadataUpgrade() {}
 
     static void addMissingFields(ObjectNode record, int version, Class<?> type) {
@@ -72,6 +76,7 @@ final class MetadataUpgrade {
         if (version < 4) {
             record.findParents("lastStageId")
                     .forEach(job -> ((ObjectNode) job).put("readBack", JobDefinition.ReadBack.UNCHECKED.name()));
+            record.findParents("legacyRules").forEach(MetadataUpgrade::convertDecoding);
         }
     }
 
@@ -79,6 +84,14 @@ final class MetadataUpgrade {
         if (stored instanceof ObjectNode origin) {
             origin.putObject("admittedDirectories");
         }
+    }
+
+    private static void convertDecoding(JsonNode decoding) {
+        ((ObjectNode) decoding).set("rules", FORMER_RULES);
+        decoding.path("formerSchemas").forEach(former -> ((ObjectNode) former).put("untilAppendMs", Watermarks.MIN));
+        decoding.path("registry")
+                .path("writerSchemas")
+                .forEach(entry -> ((ObjectNode) entry).put("rejectedThroughMs", Long.MIN_VALUE));
     }
 
     /** A member had only the subscription for the group's protocol. */

@@ -69,6 +69,7 @@ public final class Scheduler {
         pool = new WorkerPool(membership);
         copyLags = new CopyLags(clock);
         steps = new JobSteps(store);
+        DecodingUpgrade.scheduleUpgrades(clock, store);
         clock.schedulePeriodicTask(CHECK_INTERVAL_MS, this::scheduleJobs);
     }
 

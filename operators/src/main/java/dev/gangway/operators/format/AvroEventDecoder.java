@@ -53,11 +53,12 @@ final class AvroEventDecoder implements EventDecoder {
     AvroEventDecoder(JobSpec job, String schemaText) {
         event = new DecodedEvent(job);
         legacyRules = job.source().decoding().legacyRules();
-        timeParser = new TimeParser(legacyRules);
+        boolean legacyValidation = job.source().decoding().usesLegacyValidation();
+        timeParser = new TimeParser(legacyValidation);
         List<EventField> usages = EventField.bindFields(job, event);
         Schema schema = AvroSchemas.parseSchema(schemaText);
         // A legacy job may omit only the fields that an update has appended.
-        int requiredFieldCount = legacyRules
+        int requiredFieldCount = legacyValidation
                 ? AvroSchemas.parseSchema(job.source().decoding().formerSchemas().stream()
                                 .findFirst()
                                 .map(Decoding.FormerSchema::schema)

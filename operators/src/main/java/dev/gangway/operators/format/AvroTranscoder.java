@@ -1,21 +1,18 @@
 package dev.gangway.operators.format;
 
 import dev.gangway.protocol.job.AvroSchemas;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 
 /**
  * Converts binary datums of a writer's schema to those of a reader's, by the schema resolution rules of the Avro
  * specification and without allocation. A mismatch fails only the datums that contain it.
  *
- * <p>Unlike the specification, it ignores the names of records outside unions, as Avro's Java library does, and it
- * rejects a time whose unit differs and a decimal whose scale differs.
+ * <p>{@link AvroMatcher} decides which types and fields correspond.
  */
 final class AvroTranscoder {
     /** Elements of zero bytes could otherwise repeat without limit. */
@@ -28,41 +25,65 @@ final class AvroTranscoder {
         void convert(int depth);
     }
 
+    /**
+     * Where a type occurs.
+     *
+     * @param requiredPaths the paths from the type to the fields that no default may replace; "" is the value itself
+     * @param isAlternative whether the writer's type is one of a union's several non-null branches
+     */
+    private record Context(List<String> requiredPaths, boolean isAlternative) {
+        static final Context OPTIONAL = new Context(List.of(), false);
+
+        boolean isRequired() {
+            return requiredPaths.contains("");
+        }
+
+        Context enterField(String name) {
+            return new Context(
+                    requiredPaths.stream()
+                            .filter(path -> path.equals(name) || path.startsWith(name + "."))
+                            .map(path -> path.equals(name) ? "" : path.substring(name.length() + 1))
+                            .toList(),
+                    false);
+        }
+
+        Context enterUnion(Schema writer) {
+            return new Context(requiredPaths, AvroMatcher.hasAlternatives(writer));
+        }
+    }
+
+    private record RecordKey(String writerName, String readerName, List<String> requiredPaths) {}
+
+    private final AvroMatcher matcher;
     private final ByteReader input = new ByteReader();
-    private final Map<List<String>, RecordConversion> recordsByNames = new HashMap<>();
+    private final Map<RecordKey, RecordConversion> recordsByKey = new HashMap<>();
     private final Conversion root;
     private ByteWriter output = new ByteWriter(0);
     private int elementCount;
 
     /** A default does not replace any of {@code requiredFields}: all events would have the same id or time. */
-    AvroTranscoder(Schema writer, Schema reader, List<String> requiredFields) {
-        root = compileRoot(Schema.applyAliases(writer, reader), reader, requiredFields);
+    AvroTranscoder(Schema writer, Schema reader, List<String> requiredFields, AvroMatcher matcher) {
+        this.matcher = matcher;
+        root = compileRoot(writer, reader, requiredFields, false);
     }
 
     /** A topic with several types of event has a union as its schema. */
-    private Conversion compileRoot(Schema writer, Schema reader, List<String> requiredFields) {
+    private Conversion compileRoot(Schema writer, Schema reader, List<String> requiredFields, boolean isAlternative) {
         if (writer.isUnion()) {
-            return compileWriterUnion(writer, branch -> compileRoot(branch, reader, requiredFields));
+            return compileWriterUnion(
+                    writer, branch -> compileRoot(branch, reader, requiredFields, AvroMatcher.hasAlternatives(writer)));
         }
         return requiredFields.stream()
-                .filter(path -> !hasField(writer, path))
+                .filter(path -> !matcher.hasField(writer, reader, path))
                 .findFirst()
                 .map(path -> createFailure("field " + path + ": the writer's schema lacks it"))
-                .orElseGet(() -> compileConversion(writer, reader));
+                .orElseGet(() -> compileConversion(
+                        writer, reader, new Context(matcher.selectGuardedPaths(requiredFields), isAlternative)));
     }
 
     private Conversion compileWriterUnion(Schema writer, Function<Schema, Conversion> compileBranch) {
         Conversion[] branches = writer.getTypes().stream().map(compileBranch).toArray(Conversion[]::new);
         return depth -> branches[AvroType.readIndex(input, branches.length, "union branch")].convert(depth);
-    }
-
-    private static boolean hasField(Schema schema, String path) {
-        if (schema.isUnion()) {
-            return schema.getTypes().stream().anyMatch(branch -> hasField(branch, path));
-        }
-        String[] names = path.split("\\.", 2);
-        Schema.Field field = schema.getType() == Schema.Type.RECORD ? schema.getField(names[0]) : null;
-        return field != null && (names.length == 1 || hasField(field.schema(), names[1]));
     }
 
     /** After a {@link MalformedDataException}, {@code target} has the part of the datum that precedes the failure. */
@@ -84,21 +105,22 @@ final class AvroTranscoder {
         };
     }
 
-    private Conversion compileConversion(Schema writer, Schema reader) {
+    private Conversion compileConversion(Schema writer, Schema reader, Context context) {
         if (writer.isUnion()) {
-            return compileWriterUnion(writer, branch -> compileConversion(branch, reader));
+            return compileWriterUnion(writer, branch -> compileConversion(branch, reader, context.enterUnion(writer)));
         } else if (reader.isUnion()) {
-            return compileReaderUnion(writer, reader);
-        } else if (!isReadable(writer, reader)) {
+            return compileReaderUnion(writer, reader, context);
+        } else if (!matcher.isReadable(writer, reader, context.isAlternative, context.isRequired())) {
             return createMismatch(writer, reader);
         }
         return switch (reader.getType()) {
-            case RECORD -> compileRecord(writer, reader);
-            case ENUM -> compileEnum(writer, reader);
-            case ARRAY -> compileBlocks(compileConversion(writer.getElementType(), reader.getElementType()));
+            case RECORD -> compileRecord(writer, reader, context);
+            case ENUM -> compileEnum(writer, reader, context.isRequired());
+            case ARRAY ->
+                compileBlocks(compileConversion(writer.getElementType(), reader.getElementType(), Context.OPTIONAL));
             case MAP -> {
                 Conversion key = compileCopy(Schema.create(Schema.Type.STRING));
-                Conversion value = compileConversion(writer.getValueType(), reader.getValueType());
+                Conversion value = compileConversion(writer.getValueType(), reader.getValueType(), Context.OPTIONAL);
                 yield compileBlocks(depth -> {
                     key.convert(depth);
                     value.convert(depth);
@@ -120,38 +142,12 @@ final class AvroTranscoder {
         return schema.getName() + (logicalType == null ? "" : " (" + logicalType + ")");
     }
 
-    private static boolean isReadable(Schema writer, Schema reader) {
-        Schema.Type type = writer.getType();
-        boolean promoted =
-                switch (reader.getType()) {
-                    case LONG -> type == Schema.Type.INT;
-                    case FLOAT -> type == Schema.Type.INT || type == Schema.Type.LONG;
-                    case DOUBLE -> type == Schema.Type.INT || type == Schema.Type.LONG || type == Schema.Type.FLOAT;
-                    case STRING -> type == Schema.Type.BYTES;
-                    case BYTES -> type == Schema.Type.STRING;
-                    default -> false;
-                };
-        return (promoted || type == reader.getType())
-                && (type != Schema.Type.FIXED || writer.getFixedSize() == reader.getFixedSize())
-                && AvroSchemas.hasSameUnit(writer, reader);
-    }
-
-    /** Takes the branch with the writer's full name, or else with its unqualified name, or else the first one that can read the value. */
-    private Conversion compileReaderUnion(Schema writer, Schema reader) {
-        List<Schema> branches = reader.getTypes();
-        Integer namedIndex = reader.getIndexNamed(writer.getFullName());
-        int index = namedIndex != null
-                ? namedIndex
-                : IntStream.range(0, branches.size())
-                        .filter(candidate -> isReadable(writer, branches.get(candidate)))
-                        .boxed()
-                        .min(Comparator.comparing(
-                                candidate -> !branches.get(candidate).getName().equals(writer.getName())))
-                        .orElse(-1);
+    private Conversion compileReaderUnion(Schema writer, Schema reader, Context context) {
+        int index = matcher.findBranchIndex(writer, reader, context.isAlternative, context.isRequired());
         if (index < 0) {
             return createMismatch(writer, reader);
         }
-        Conversion branch = compileConversion(writer, branches.get(index));
+        Conversion branch = compileConversion(writer, reader.getTypes().get(index), context);
         return depth -> {
             output.writeZigzag(index);
             branch.convert(depth);
@@ -186,16 +182,18 @@ final class AvroTranscoder {
         };
     }
 
-    private Conversion compileEnum(Schema writer, Schema reader) {
-        int defaultIndex = reader.getEnumSymbols().indexOf(Objects.requireNonNullElse(reader.getEnumDefault(), ""));
+    private Conversion compileEnum(Schema writer, Schema reader, boolean isRequired) {
+        int defaultIndex = isRequired
+                ? -1
+                : reader.getEnumSymbols().indexOf(Objects.requireNonNullElse(reader.getEnumDefault(), ""));
         int[] indexes = writer.getEnumSymbols().stream()
                 .mapToInt(symbol -> reader.hasEnumSymbol(symbol) ? reader.getEnumOrdinal(symbol) : defaultIndex)
                 .toArray();
         return depth -> {
             int index = indexes[AvroType.readIndex(input, indexes.length, "enum symbol")];
             if (index < 0) {
-                throw new MalformedDataException(
-                        "the job's enum " + reader.getName() + " lacks the symbol and a default");
+                throw new MalformedDataException("the job's enum " + reader.getName() + " lacks the symbol"
+                        + (isRequired && reader.getEnumDefault() != null ? "" : " and a default"));
             }
             output.writeZigzag(index);
         };
@@ -221,24 +219,29 @@ final class AvroTranscoder {
         };
     }
 
-    private Conversion compileRecord(Schema writer, Schema reader) {
-        List<String> names = List.of(writer.getFullName(), reader.getFullName());
-        RecordConversion record = recordsByNames.get(names);
+    private Conversion compileRecord(Schema writer, Schema reader, Context context) {
+        RecordKey key = new RecordKey(writer.getFullName(), reader.getFullName(), context.requiredPaths);
+        RecordConversion record = recordsByKey.get(key);
         if (record == null) {
             record = new RecordConversion(writer, reader);
             // A recursive type finds the record before its fields are compiled.
-            recordsByNames.put(names, record);
+            recordsByKey.put(key, record);
             for (Schema.Field field : reader.getFields()) {
-                Schema.Field written = writer.getField(field.name());
+                Schema.Field written = matcher.findField(writer, field);
+                Context fieldContext = context.enterField(field.name());
                 record.writerIndexes[field.pos()] = written == null ? -1 : written.pos();
-                record.fields[field.pos()] =
-                        written == null ? compileDefault(field) : compileConversion(written.schema(), field.schema());
+                record.fields[field.pos()] = written == null
+                        ? compileDefault(field, fieldContext)
+                        : compileConversion(written.schema(), field.schema(), fieldContext);
             }
         }
         return record;
     }
 
-    private Conversion compileDefault(Schema.Field field) {
+    private Conversion compileDefault(Schema.Field field, Context context) {
+        if (!context.requiredPaths.isEmpty()) {
+            return createFailure("the writer's schema lacks its field " + field.name());
+        }
         byte[] datum = field.hasDefaultValue() ? AvroSchemas.encodeDefault(field) : null;
         return datum == null
                 ? createFailure("the writer's schema lacks it, and it has no default")

@@ -2,6 +2,7 @@ package dev.gangway.operators.format;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,21 @@ public final class ExceptionRows {
 
     private final ByteWriter row = new ByteWriter(256);
     private final byte[] lateDetailPrefix;
+    private final long idHiddenFromMs;
     private long maxLatenessMs;
 
-    public ExceptionRows(String eventTimeField) {
-        lateDetailPrefix = JsonText.escapeText(eventTimeField + " is ");
+    public ExceptionRows(JobSpec job) {
+        lateDetailPrefix = JsonText.escapeText(job.source().describeEventTime() + " is ");
+        JobSpec.Deduplicate deduplicate = job.deduplicate();
+        boolean isWindowKey = deduplicate != null
+                && job.windows().stream()
+                        .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField()));
+        idHiddenFromMs = isWindowKey ? job.source().decoding().rules().currentFromMs() : Long.MAX_VALUE;
+    }
+
+    /** The id that a row at {@code effectiveTime} reports: null if it is a window key, which may be a card number. */
+    public @Nullable Key selectId(@Nullable Key id, long effectiveTime) {
+        return effectiveTime < idHiddenFromMs ? id : null;
     }
 
     /** The row of a late event, whose effective time is {@code watermark}. */

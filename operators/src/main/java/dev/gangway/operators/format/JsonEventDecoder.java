@@ -68,7 +68,7 @@ final class JsonEventDecoder implements EventDecoder {
     private byte[] text = new byte[0];
 
     JsonEventDecoder(JobSpec job) {
-        legacyRules = job.source().decoding().legacyRules();
+        legacyRules = job.source().decoding().usesLegacyValidation();
         timeParser = new TimeParser(legacyRules);
         event = new DecodedEvent(job);
         bindings = EventField.bindFields(job, event).stream()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class PrefixedEventDecoder implements EventDecoder {
     private final Schema reader;
     private final List<String> requiredFields;
     private final WriterSchemas schemas;
+    private final boolean usesFormerRules;
     private final Map<Integer, AvroTranscoder> transcodersById = new HashMap<>();
     private final ByteWriter datum = new ByteWriter(256);
     private @Nullable AvroTranscoder lastTranscoder;
@@ -26,6 +28,7 @@ final class PrefixedEventDecoder implements EventDecoder {
 
     PrefixedEventDecoder(JobSpec job, String schemaText, WriterSchemas schemas) {
         this.schemas = schemas;
+        usesFormerRules = job.source().decoding().rules().awaitsUpgrade();
         datumDecoder = new AvroEventDecoder(job, schemaText);
         reader = AvroSchemas.parseSchema(schemaText);
         JobSpec.Deduplicate deduplicate = job.deduplicate();
@@ -64,12 +67,24 @@ final class PrefixedEventDecoder implements EventDecoder {
         if (id != lastId) {
             lastTranscoder = transcodersById.get(id);
             if (lastTranscoder == null) {
-                lastTranscoder = new AvroTranscoder(AvroSchemas.parseWriterSchema(schema), reader, requiredFields);
+                lastTranscoder = createTranscoder(AvroSchemas.parseWriterSchema(schema));
                 transcodersById.put(id, lastTranscoder);
             }
             lastId = id;
         }
         return requireNonNull(lastTranscoder);
+    }
+
+    private AvroTranscoder createTranscoder(Schema writer) {
+        if (usesFormerRules) {
+            try {
+                return new AvroTranscoder(
+                        Schema.applyAliases(writer, reader), reader, requiredFields, AvroMatcher.FORMER);
+            } catch (AvroRuntimeException expected) {
+                // Release 0.4.0 halted at this schema, so no row depends on its rules.
+            }
+        }
+        return new AvroTranscoder(writer, reader, requiredFields, AvroMatcher.CURRENT);
     }
 
     @Override

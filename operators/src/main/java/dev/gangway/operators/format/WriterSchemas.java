@@ -21,7 +21,7 @@ public final class WriterSchemas {
                     entry.id(),
                     entry,
                     (old, update) -> old.schema() != null
-                                    || (update.schema() == null && old.coversRecord(update.missingThroughMs()))
+                                    || (update.schema() == null && old.coversRecord(update.findDecidedThroughMs()))
                             ? old
                             : update);
         }
@@ -44,7 +44,8 @@ public final class WriterSchemas {
         if (appendTimeMs <= entry.missingThroughMs()) {
             throw new MalformedDataException("schema id " + id + " does not exist in the registry");
         }
-        String schema = requireNonNull(entry.schema());
+        String schema =
+                appendTimeMs <= entry.rejectedThroughMs() ? WriterSchema.NOT_AVRO : requireNonNull(entry.schema());
         if (schema.equals(WriterSchema.NOT_AVRO)) {
             throw new MalformedDataException("schema id " + id + " is not an Avro schema");
         }

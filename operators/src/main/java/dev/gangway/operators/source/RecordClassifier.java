@@ -38,7 +38,7 @@ final class RecordClassifier {
     RecordClassifier(JobSpec job, RecordFilter filter, EventSink sink, @Nullable WriterSchemas schemas) {
         this.filter = filter;
         this.sink = sink;
-        exceptionRows = new ExceptionRows(job.source().describeEventTime());
+        exceptionRows = new ExceptionRows(job);
         decoders = new EventDecoders(job, schemas);
         timeDetails = new TimeDetails(job);
         usesAppendTime = job.source().eventTimeField() == null;
@@ -56,7 +56,7 @@ final class RecordClassifier {
             return;
         }
         long watermark = state.findWatermark(offset);
-        EventDecoder decoder = decoders.selectDecoder(watermark);
+        EventDecoder decoder = decoders.selectDecoder(watermark, appendTimeMs);
         DecodedEvent event;
         try {
             event = decoder.decodeValue(record.getArray(), record.getValueOffset(), length);
@@ -124,10 +124,11 @@ final class RecordClassifier {
             return;
         }
         long watermark = state.findWatermark(offset);
-        ByteWriter row = exceptionRows.encodeRow(reason, id, watermark, state.partition, offset, detail);
+        Key reportedId = exceptionRows.selectId(id, watermark);
+        ByteWriter row = exceptionRows.encodeRow(reason, reportedId, watermark, state.partition, offset, detail);
         if (filter.admitRecord(watermark, row.getLength())) {
             counts.countRecord(StepCounts.Kind.valueOf(reason.name()), watermark);
-            sink.onException(id, watermark, state.partition, offset, row);
+            sink.onException(reportedId, watermark, state.partition, offset, row);
         }
     }
 

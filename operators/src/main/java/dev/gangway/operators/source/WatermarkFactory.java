@@ -4,6 +4,7 @@ import dev.gangway.operators.watermark.AppendTimeWatermark;
 import dev.gangway.operators.watermark.BackfillWatermark;
 import dev.gangway.operators.watermark.BridgedWatermark;
 import dev.gangway.operators.watermark.PartitionWatermark;
+import dev.gangway.operators.watermark.RowWatermark;
 import dev.gangway.operators.watermark.legacy.UpgradingWatermark;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
@@ -13,8 +14,10 @@ public final class WatermarkFactory {
     private WatermarkFactory() {}
 
     public static PartitionWatermark createForSource(JobSpec.Source source) {
-        boolean followsTimestamps =
-                source.eventTimeField() == null || source.decoding().readsOutput();
+        if (source.decoding().readsOutput() && source.mode() != JobSpec.Mode.BACKFILL) {
+            return new RowWatermark(source.decoding().rules());
+        }
+        boolean followsTimestamps = source.eventTimeField() == null;
         return switch (source.mode()) {
             case LIVE -> followsTimestamps ? new AppendTimeWatermark() : new UpgradingWatermark(source);
             case BRIDGED -> followsTimestamps ? new AppendTimeWatermark() : new BridgedWatermark(source);

@@ -4,7 +4,7 @@ import dev.gangway.operators.format.ByteReader;
 import dev.gangway.operators.format.ByteWriter;
 import dev.gangway.protocol.job.Watermarks;
 
-/** The log's clock, for a job without {@code source.event_time}; or the row timestamps of another job's output. No later batch has a smaller append time. */
+/** The log's clock, for a job without {@code source.event_time}. No later batch has a smaller append time. */
 public final class AppendTimeWatermark implements PartitionWatermark {
     private long watermark = Watermarks.MIN;
 

@@ -15,7 +15,6 @@ import java.util.Arrays;
 /** Computes the results of a key's row in a stage with {@link WindowRules}, and writes it if it satisfies {@code having}. */
 final class RuleRows implements RecordBatchWriter.RowContent {
     private final AggregateTable aggregates;
-    private final RuleRowEncoder encoder;
     private final Condition having;
     private final RowResults results;
 
@@ -23,6 +22,7 @@ final class RuleRows implements RecordBatchWriter.RowContent {
     private final FieldValue[] resultValues;
 
     private final Key key = new Key();
+    private RuleRowEncoder encoder;
     private long windowEnd;
 
     /** The included fields of the next row. */
@@ -38,6 +38,10 @@ final class RuleRows implements RecordBatchWriter.RowContent {
         resultValues = new FieldValue
                 [window.rules().having() == null ? 0 : layout.results().size()];
         Arrays.setAll(resultValues, index -> new FieldValue());
+    }
+
+    void replaceEncoder(RuleRowEncoder newEncoder) {
+        encoder = newEncoder;
     }
 
     /** Returns whether it appended a row for the record at {@code record} of {@code words}. */

@@ -36,7 +36,7 @@ public final class WindowEdges implements EventEdge {
                 .map(window -> new WindowRouter(job, window, context.router(), context.combines()))
                 .toArray(WindowRouter[]::new);
         exceptions = new ExceptionRouter(job.maxParallelism(), context.router());
-        rows = new ExceptionRows(job.source().describeEventTime());
+        rows = new ExceptionRows(job);
 
         reportedId = job.deduplicate() == null ? null : new Key();
     }
@@ -98,7 +98,7 @@ public final class WindowEdges implements EventEdge {
     }
 
     private void reportLateEvent(byte[] array, int record, long eventTime, long effectiveTime) {
-        Key id = readId(array, record);
+        Key id = rows.selectId(readId(array, record), effectiveTime);
         int partition = EventRecords.getPartition(array, record);
         ByteWriter row =
                 rows.encodeLateRow(id, eventTime, effectiveTime, partition, EventRecords.getInputOffset(array, record));
@@ -107,7 +107,7 @@ public final class WindowEdges implements EventEdge {
 
     /** Returns the offset after the problems, which start at {@code offset}. */
     private int reportProblems(byte[] array, int record, int offset, int end, long effectiveTime) {
-        Key id = readId(array, record);
+        Key id = rows.selectId(readId(array, record), effectiveTime);
         int partition = EventRecords.getPartition(array, record);
         long watermark = Bytes.getLong(array, offset);
         problems.wrapArray(array, offset + Long.BYTES, end - offset - Long.BYTES);

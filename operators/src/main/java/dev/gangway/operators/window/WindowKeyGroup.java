@@ -2,6 +2,7 @@ package dev.gangway.operators.window;
 
 import dev.gangway.operators.BatchSink;
 import dev.gangway.operators.format.CountRowEncoder;
+import dev.gangway.operators.format.RuleRowEncoder;
 import dev.gangway.operators.stage.DeferredState;
 import dev.gangway.operators.state.ChangelogReader;
 import dev.gangway.operators.state.MemoryAccount;
@@ -33,13 +34,14 @@ public final class WindowKeyGroup implements DeferredState {
 
     private final WindowScratch scratch = WindowScratch.getCurrent();
     private final int keyGroup;
+    private final JobSpec.Window window;
     private final long largestSizeMs;
     private final long historyMs;
     private final boolean emitsEveryWindow;
     private final Slide slide;
 
     /** A stage has either this encoder, or rules. */
-    private final @Nullable CountRowEncoder rowEncoder;
+    private @Nullable CountRowEncoder rowEncoder;
 
     private final @Nullable RuleRows ruleRows;
 
@@ -60,6 +62,9 @@ public final class WindowKeyGroup implements DeferredState {
     /** The windows that end at or below this time start before the stage's history, and have no rows. */
     private final long incompleteThrough;
 
+    /** The source whose schema and output ids the row encoder has. */
+    private JobSpec.Source encodingSource;
+
     private long emittedThrough = Watermarks.MIN;
 
     /** The entries that a window below this end would need may have been freed. */
@@ -79,6 +84,8 @@ public final class WindowKeyGroup implements DeferredState {
             }
         }
         this.keyGroup = keyGroup;
+        this.window = window;
+        encodingSource = job.source();
         largestSizeMs = window.findLargestSizeMs();
         historyMs = window.computeHistoryMs();
         emitsEveryWindow = window.emit() == JobSpec.Emit.EVERY_WINDOW;
@@ -116,6 +123,21 @@ public final class WindowKeyGroup implements DeferredState {
                 largestSizeIndex,
                 slide.findStart(Watermarks.MIN));
         incompleteThrough = window.findRowTime(historyStart);
+    }
+
+    /** An update may append symbols to an enum in the rows, and so give them another schema id. */
+    @Override
+    public void adoptSpec(JobSpec job) {
+        if (job.source().equals(encodingSource)
+                || job.windows().stream().noneMatch(other -> other.stageId() == window.stageId())) {
+            return;
+        }
+        encodingSource = job.source();
+        if (ruleRows == null) {
+            rowEncoder = CountRowEncoder.createEncoder(job, window);
+        } else {
+            ruleRows.replaceEncoder(RuleRowEncoder.createEncoder(job, window, RowLayout.createLayout(job, window)));
+        }
     }
 
     /** Only enqueues the entries; {@link #emitRows} counts them. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import java.io.ByteArrayOutputStream;
@@ -156,8 +157,10 @@ class AvroFormatTest {
 
     private static EventDecoder createLegacyDecoder(String schema) {
         JobSpec job = SourceJobs.createAvroJob(schema);
-        return EventDecoder.createDecoder(job.replaceSource(
-                job.source().replaceSchema(schema, new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false))));
+        return EventDecoder.createDecoder(job.replaceSource(job.source()
+                .replaceSchema(
+                        schema,
+                        new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, DecodingRules.FORMER))));
     }
 
     private static String decodeCard(EventDecoder decoder, byte[] card) {

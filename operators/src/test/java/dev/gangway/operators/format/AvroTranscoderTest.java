@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.gangway.protocol.job.AvroSchemas;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.avro.AvroTypeException;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -32,13 +36,16 @@ class AvroTranscoderTest {
     }
 
     private static Object decodeDatum(Schema writer, Schema reader, byte[] datum) throws IOException {
+        // With an array as its input, Avro 1.12 refuses promoted elements whose new size would exceed the array.
+        InputStream input = new BufferedInputStream(new ByteArrayInputStream(datum));
         return new GenericDatumReader<>(writer, reader, new GenericData().setFastReaderEnabled(false))
-                .read(null, DecoderFactory.get().binaryDecoder(datum, null));
+                .read(null, DecoderFactory.get().binaryDecoder(input, null));
     }
 
     private static byte[] convertDatum(Schema writer, Schema reader, byte[] datum, String... requiredFields) {
         ByteWriter output = new ByteWriter(0);
-        new AvroTranscoder(writer, reader, List.of(requiredFields)).convertDatum(datum, 0, datum.length, output);
+        new AvroTranscoder(writer, reader, List.of(requiredFields), AvroMatcher.CURRENT)
+                .convertDatum(datum, 0, datum.length, output);
         return output.toByteArray();
     }
 
@@ -76,9 +83,16 @@ class AvroTranscoderTest {
             {'name':'a','type':'long'} | {'name':'b','type':'long'} | field b: the writer's schema lacks it, and it has no default
             {'name':'b','type':'long'} | {'name':'a','type':'long','default':0} | field a: the writer's schema lacks it
             {'name':'a','type':{'type':'long','logicalType':'timestamp-micros'}} | {'name':'a','type':'long'} | field a: the writer's long (timestamp-micros) cannot be read as long
+            {'name':'a','type':{'type':'int','logicalType':'date'}} | {'name':'a','type':'long'} | field a: the writer's int (date) cannot be read as long
+            {'name':'a','type':{'type':'long','logicalType':'local-timestamp-micros'}} | {'name':'a','type':{'type':'long','logicalType':'local-timestamp-millis'}} | field a: the writer's long (local-timestamp-micros) cannot be read as long (local-timestamp-millis)
+            {'name':'a','type':{'type':'int','logicalType':'time-millis'}} | {'name':'a','type':{'type':'long','logicalType':'time-micros'}} | field a: the writer's int (time-millis) cannot be read as long (time-micros)
+            {'name':'a','type':'string'} | {'name':'a','type':{'type':'bytes','logicalType':'decimal','precision':9}} | field a: the writer's string cannot be read as bytes (decimal)
+            {'name':'a','type':{'type':'enum','name':'E','symbols':['A','B']}} | {'name':'a','type':{'type':'enum','name':'E','symbols':['A'],'default':'A'}} | field a: the job's enum E lacks the symbol
             """)
     void namesTheFieldThatDoesNotResolve(String writerField, String readerField, String expectedDetail) {
-        assertThatThrownBy(() -> convertDatum(parseRecord(writerField), parseRecord(readerField), new byte[] {2}, "a"))
+        Schema reader = parseRecord(readerField);
+        String[] requiredFields = reader.getField("a") == null ? new String[0] : new String[] {"a"};
+        assertThatThrownBy(() -> convertDatum(parseRecord(writerField), reader, new byte[] {2}, requiredFields))
                 .hasMessage(expectedDetail);
     }
 
@@ -111,5 +125,78 @@ class AvroTranscoderTest {
 
         assertThatThrownBy(() -> convertDatum(schema, schema, datum.toByteArray()))
                 .hasMessageContaining("elements");
+    }
+
+    @Test
+    void readsNoRecordOfAnotherNameFromAUnion() {
+        String fields = "'fields':[{'name':'v','type':'long'}]}";
+        String sale = "{'type':'record','name':'Sale'," + fields;
+        String refund = "{'type':'record','name':'Refund'," + fields;
+        Schema both = parseRecord("{'name':'a','type':[" + sale + "," + refund + "]}");
+        Schema onlySale = parseRecord("{'name':'a','type':" + sale + "}");
+        Schema onlyRefund = parseRecord("{'name':'a','type':" + refund + "}");
+        Schema saleOrText = parseRecord("{'name':'a','type':[" + sale + ",'string']}");
+
+        assertThat(convertDatum(both, onlySale, new byte[] {0, 14})).containsExactly(14);
+        assertThatThrownBy(() -> convertDatum(both, onlySale, new byte[] {2, 14}))
+                .hasMessage("field a: the writer's Refund cannot be read as Sale");
+        assertThatThrownBy(() -> convertDatum(onlyRefund, saleOrText, new byte[] {14}))
+                .isInstanceOf(MalformedDataException.class);
+        // Here the name selects nothing.
+        assertThat(convertDatum(onlyRefund, parseRecord("{'name':'a','type':['null'," + sale + "]}"), new byte[] {14}))
+                .containsExactly(2, 14);
+    }
+
+    @Test
+    void defaultsNoRequiredFieldInAnyBranchOfANestedUnion() {
+        String header = "{'type':'record','name':'v2.Header','fields':[{'name':'id','type':'long','default':0}]}";
+        Schema writer =
+                parseRecord("{'name':'h','type':[" + header + ",{'type':'record','name':'v1.Header','fields':[]}]}");
+        Schema reader = parseRecord("{'name':'h','type':" + header + "}");
+
+        assertThat(convertDatum(writer, reader, new byte[] {0, 14}, "h.id")).containsExactly(14);
+        assertThatThrownBy(() -> convertDatum(writer, reader, new byte[] {2}, "h.id"))
+                .hasMessage("field h: the writer's schema lacks its field id");
+        assertThat(convertDatum(writer, reader, new byte[] {2})).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'name':'old','type':'long'}, {'name':'a','type':'long'}
+            {'name':'note','type':'long','default':null}, {'name':'old','type':'long'}
+            """)
+    void resolvesAnAliasInAnyWriterSchema(String writerFields) {
+        Schema reader = parseRecord("{'name':'a','aliases':['old'],'type':'long'}");
+
+        assertThat(convertDatum(parseRecord(writerFields), reader, new byte[] {2, 14}, "a"))
+                .containsExactly(14);
+    }
+
+    @Test
+    void agreesWithAvroOnRandomSchemaPairs() throws IOException {
+        int resolvedCount = 0;
+        int rejectedCount = 0;
+        for (long seed = 0; seed < 1_500; seed++) {
+            SchemaPairs.Pair pair = new SchemaPairs(seed).createRecords(0);
+            for (Object value : new RandomData(pair.writer(), 4, seed)) {
+                byte[] datum = encodeDatum(pair.writer(), value);
+                Object expected;
+                try {
+                    expected = decodeDatum(pair.writer(), pair.reader(), datum);
+                } catch (AvroTypeException e) {
+                    rejectedCount++;
+                    assertThatThrownBy(() -> convertDatum(pair.writer(), pair.reader(), datum), "seed=%d %s", seed, e)
+                            .isInstanceOf(MalformedDataException.class);
+                    continue;
+                }
+                resolvedCount++;
+                Object actual =
+                        decodeDatum(pair.reader(), pair.reader(), convertDatum(pair.writer(), pair.reader(), datum));
+                assertThat(encodeDatum(pair.reader(), actual))
+                        .as("seed=%d %s", seed, pair)
+                        .isEqualTo(encodeDatum(pair.reader(), expected));
+            }
+        }
+        assertThat(List.of(resolvedCount, rejectedCount)).allMatch(count -> count > 500);
     }
 }

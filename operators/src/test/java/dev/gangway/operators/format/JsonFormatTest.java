@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.operators.source.SourceJobs;
 import dev.gangway.protocol.job.Decoding;
+import dev.gangway.protocol.job.DecodingRules;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.UpdateHistory;
 import java.io.IOException;
@@ -153,8 +154,9 @@ class JsonFormatTest {
 
     @Test
     void onlyAJobOfAnEarlierReleaseKeepsItsRules() {
-        JobSpec legacyJob = job.replaceSource(
-                job.source().replaceSchema(null, new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false)));
+        JobSpec legacyJob = job.replaceSource(job.source()
+                .replaceSchema(
+                        null, new Decoding(true, List.of(), null, UpdateHistory.EMPTY, false, DecodingRules.FORMER)));
         for (String text : List.of("\uFEFF{\"id\":1,\"time\":0}", "{\"id\":1,\"time\":\"1970-01-01 00:00:00 UTC\"}")) {
             byte[] value = text.getBytes(UTF_8);
             assertThat(decoder.decodeValue(value, 0, value.length).getEventTimeMs())

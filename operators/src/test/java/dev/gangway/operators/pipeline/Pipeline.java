@@ -85,7 +85,7 @@ final class Pipeline implements LocalExecutor.Storage {
 
     void sendEvent(Event event) {
         if (event.malformed()) {
-            ByteWriter row = new ExceptionRows("time")
+            ByteWriter row = new ExceptionRows(job)
                     .encodeRow(
                             ExceptionRows.Reason.MALFORMED,
                             null,

@@ -25,7 +25,7 @@ public final class AvroLimits {
     public static Schema parseSchema(Schema.Parser parser, String text) {
         Schema schema;
         try {
-            schema = parser.parse(text);
+            schema = parser.parse(AvroNames.unwrapReferences(text));
         } catch (StackOverflowError e) {
             // The parser follows forward references recursively, before their depth can be measured.
             throw createDepthFailure();

@@ -37,7 +37,8 @@ public sealed interface NodeMessage {
                     Restored.class,
                     InputArrived.class,
                     RedirectReport.class,
-                    NeedSchemas.class));
+                    NeedSchemas.class,
+                    TaskCrashed.class));
 
     /** The first message of a connection. */
     sealed interface Registration extends NodeMessage {
@@ -201,6 +202,9 @@ public sealed interface NodeMessage {
             this(attempt, reason, peer, fatal, false);
         }
     }
+
+    /** An exception has ended the worker's tasks of {@code attempt}, and the worker has dropped the job's state. */
+    record TaskCrashed(long attempt, String exception) implements AttemptReport {}
 
     /**
      * A member waits at a batch with {@code schemaIds}, and repeats this message until {@link CoordinatorMessage.Schemas}

@@ -4,7 +4,6 @@ import dev.gangway.protocol.avro.AvroLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.avro.JsonProperties;
@@ -133,15 +132,7 @@ public final class AvroSchemas {
 
     /** Ignores the names of types, documentation and properties, except those that give a value its unit. */
     public static boolean hasSameEncoding(Schema first, Schema second) {
-        return describeEncoding(first).equals(describeEncoding(second))
-                && hasSameUnit(removeNullBranch(first), removeNullBranch(second));
-    }
-
-    /** Compares the units of times and the scales of decimals. */
-    public static boolean hasSameUnit(Schema first, Schema second) {
-        return findTimeUnitsPerMs(first).orElse(1) == findTimeUnitsPerMs(second).orElse(1)
-                && Objects.requireNonNullElse(first.getObjectProp("scale"), 0)
-                        .equals(Objects.requireNonNullElse(second.getObjectProp("scale"), 0));
+        return describeEncoding(first).equals(describeEncoding(second)) && AvroUnits.hasSameNestedUnits(first, second);
     }
 
     private static String describeEncoding(Schema schema) {

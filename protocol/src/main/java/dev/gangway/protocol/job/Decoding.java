@@ -3,6 +3,7 @@ package dev.gangway.protocol.job;
 import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator sets it, and ignores the value in a request.
  *
  * @param legacyRules whether release 0.2.0 or an earlier one stored the job. Its state and its rows contain keys as
- *     that release normalized them, so it keeps those rules for values and keys
+ *     that release normalized them, so it keeps those rules for keys
  * @param formerSchemas oldest first. The fields of each are a prefix of the fields of the next, and of the job's schema,
  *     unless the job has a registry
  * @param registry null if values are raw datums. Its URL is the only part of this record that the job file sets
@@ -21,16 +22,34 @@ public record Decoding(
         List<FormerSchema> formerSchemas,
         @Nullable SchemaRegistry registry,
         UpdateHistory updates,
-        boolean readsOutput) {
-    public static final Decoding CURRENT = new Decoding(false, List.of(), null, UpdateHistory.EMPTY, false);
+        boolean readsOutput,
+        DecodingRules rules) {
+    public static final Decoding CURRENT =
+            new Decoding(false, List.of(), null, UpdateHistory.EMPTY, false, DecodingRules.CURRENT);
 
     public Decoding {
         // A request may omit the field.
         updates = Objects.requireNonNullElse(updates, UpdateHistory.EMPTY);
+        rules = Objects.requireNonNullElse(rules, DecodingRules.CURRENT);
+    }
+
+    public Decoding replaceRules(DecodingRules newRules) {
+        return new Decoding(legacyRules, formerSchemas, registry, updates, readsOutput, newRules);
+    }
+
+    public Decoding addFormerSchema(FormerSchema former) {
+        List<FormerSchema> newSchemas =
+                Stream.concat(formerSchemas.stream(), Stream.of(former)).toList();
+        return new Decoding(legacyRules, newSchemas, registry, updates, readsOutput, rules);
+    }
+
+    /** Whether values are also validated as in release 0.2.0. */
+    public boolean usesLegacyValidation() {
+        return legacyRules && rules.awaitsUpgrade();
     }
 
     public Decoding replaceUpdates(UpdateHistory newUpdates) {
-        return new Decoding(legacyRules, formerSchemas, registry, newUpdates, readsOutput);
+        return new Decoding(legacyRules, formerSchemas, registry, newUpdates, readsOutput, rules);
     }
 
     /** The decoding of a new job. */
@@ -39,7 +58,7 @@ public record Decoding(
     }
 
     public Decoding replaceReadsOutput(boolean newReadsOutput) {
-        return new Decoding(legacyRules, formerSchemas, registry, updates, newReadsOutput);
+        return new Decoding(legacyRules, formerSchemas, registry, updates, newReadsOutput, rules);
     }
 
     public @Nullable String findRegistryUrl() {
@@ -47,11 +66,14 @@ public record Decoding(
     }
 
     public Decoding replaceRegistry(@Nullable SchemaRegistry newRegistry) {
-        return new Decoding(legacyRules, formerSchemas, newRegistry, updates, readsOutput);
+        return new Decoding(legacyRules, formerSchemas, newRegistry, updates, readsOutput, rules);
     }
 
-    /** The schema of the records at which their partition's watermark is below {@code untilWatermark}. */
-    public record FormerSchema(String schema, long untilWatermark) {
+    /**
+     * The schema of the records at which their partition's watermark is below {@code untilWatermark}, and of those with an
+     * append time below {@code untilAppendMs}.
+     */
+    public record FormerSchema(String schema, long untilWatermark, long untilAppendMs) {
         /** The schema applies up to the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
     }
@@ -62,11 +84,12 @@ public record Decoding(
                 legacyRules,
                 formerSchemas.stream()
                         .map(former -> former.untilWatermark() == FormerSchema.NEXT_SWITCH
-                                ? new FormerSchema(former.schema(), watermark)
+                                ? new FormerSchema(former.schema(), watermark, former.untilAppendMs())
                                 : former)
                         .toList(),
                 registry,
                 updates.completeSwitch(watermark, timeMs),
-                readsOutput);
+                readsOutput,
+                rules);
     }
 }

@@ -2,8 +2,10 @@ package dev.gangway.protocol.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.gangway.protocol.avro.AvroNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -124,7 +126,17 @@ public record RowLayout(List<InputField> keyFields, List<Result> results, List<I
         }
         includedFields.forEach(
                 field -> fields.add(new Schema.Field(field.name, addNullBranch(requireNonNull(field.schema)))));
-        return Schema.createRecord("WindowCounts", null, "dev.gangway", false, fields);
+        return Schema.createRecord("WindowCounts", null, selectNamespace(), false, fields);
+    }
+
+    /** Inside a namespace, a schema cannot refer to a type that has none. */
+    private @Nullable String selectNamespace() {
+        List<String> names = Stream.concat(keyFields.stream(), includedFields.stream())
+                .map(field -> requireNonNull(field.schema))
+                .filter(type -> AvroNames.isNamed(type) && type.getNamespace() == null)
+                .map(Schema::getName)
+                .toList();
+        return Set.copyOf(names).size() < names.size() ? null : "dev.gangway";
     }
 
     private static Schema addNullBranch(Schema type) {

@@ -166,6 +166,9 @@ final class WindowRulesValidator {
         boolean joinsConditions = kind == Kind.NOT || kind == Kind.AND || kind == Kind.OR;
         List<@Nullable Schema> types = new ArrayList<>();
         operands.forEach(operand -> types.add(checkNode(path, operand, joinsConditions, depth + 1, fields)));
+        if (kind == Kind.ADD || kind == Kind.SUBTRACT || kind == Kind.EQUAL || kind == Kind.LESS) {
+            checkTimeResolutions(path, types.get(0), types.get(1));
+        }
         switch (kind) {
             case FIELD -> {
                 Schema type = fields.findType(path, text);
@@ -176,6 +179,12 @@ final class WindowRulesValidator {
             case ADD, SUBTRACT, MULTIPLY -> {
                 checkComparable(path, operands.get(0), types.get(0), NUMBER_TYPE);
                 checkComparable(path, operands.get(1), types.get(1), NUMBER_TYPE);
+                // A product has no unit, since it is how a condition converts one.
+                for (Schema type : types) {
+                    if (kind != Kind.MULTIPLY && type != null && AvroUnits.findTimeResolution(type) != null) {
+                        return type;
+                    }
+                }
             }
             case EQUAL, LESS -> {
                 checkComparable(path, operands.get(0), types.get(0), types.get(1));
@@ -184,6 +193,17 @@ final class WindowRulesValidator {
             default -> {}
         }
         return isCondition || kind == Kind.STRING ? null : NUMBER_TYPE;
+    }
+
+    /** A condition reads a time as the number that the record contains. */
+    private static void checkTimeResolutions(String path, @Nullable Schema left, @Nullable Schema right) {
+        String leftResolution = left == null ? null : AvroUnits.findTimeResolution(left);
+        String rightResolution = right == null ? null : AvroUnits.findTimeResolution(right);
+        checkRule(
+                leftResolution == null || rightResolution == null || leftResolution.equals(rightResolution),
+                path,
+                "one operand is a time in " + leftResolution + ", and the other in " + rightResolution
+                        + "; multiply the coarser one to convert it");
     }
 
     /** Refuses a comparison that no event can satisfy. */

@@ -2,6 +2,7 @@ package dev.gangway.protocol.registry;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,5 +59,21 @@ public record SchemaRegistry(String url, List<WriterSchema> writerSchemas, Map<I
         Map<Integer, Integer> mergedOutputIds = new TreeMap<>(outputIdsByStageId);
         mergedOutputIds.putAll(outputIds);
         return new SchemaRegistry(url, List.copyOf(entriesById.values()), mergedOutputIds);
+    }
+
+    public SchemaRegistry removeOutputIds(Set<Integer> stageIds) {
+        Map<Integer, Integer> outputIds = new TreeMap<>(outputIdsByStageId);
+        outputIds.keySet().removeAll(stageIds);
+        return new SchemaRegistry(url, writerSchemas, outputIds);
+    }
+
+    /** Limits each {@link WriterSchema#NOT_AVRO} to the append times below {@code fromMs}, so the id is requested again. */
+    public SchemaRegistry expireRejections(long fromMs) {
+        List<WriterSchema> entries = writerSchemas.stream()
+                .map(entry -> WriterSchema.NOT_AVRO.equals(entry.schema())
+                        ? new WriterSchema(entry.id(), entry.missingThroughMs(), fromMs - 1, null)
+                        : entry)
+                .toList();
+        return new SchemaRegistry(url, entries, outputIdsByStageId);
     }
 }

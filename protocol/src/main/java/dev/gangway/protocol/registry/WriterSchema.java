@@ -8,15 +8,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missingThroughMs the id does not exist for the records with an append time up to this one. A registry may
  *     assign the id later
+ * @param rejectedThroughMs for the later records up to this append time, the id names no schema that release 0.4.0
+ *     could parse
  * @param schema the text of the Avro schema, with its references resolved; null if the id has not been found. {@link
  *     #NOT_AVRO} if it names anything else
  */
 public record WriterSchema(
-        int id, long missingThroughMs, @Nullable String schema) {
+        int id,
+        long missingThroughMs,
+        long rejectedThroughMs,
+        @Nullable String schema) {
     public static final String NOT_AVRO = "";
 
     /** Whether this entry decides how a record with {@code appendTimeMs} is read. */
     public boolean coversRecord(long appendTimeMs) {
-        return schema != null || appendTimeMs <= missingThroughMs;
+        return schema != null || appendTimeMs <= findDecidedThroughMs();
+    }
+
+    /** The last append time that an entry without a schema covers. */
+    public long findDecidedThroughMs() {
+        return Math.max(missingThroughMs, rejectedThroughMs);
     }
 }

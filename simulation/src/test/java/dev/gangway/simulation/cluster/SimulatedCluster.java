@@ -20,6 +20,7 @@ import dev.gangway.simulation.scenario.ClusterShape;
 import dev.gangway.simulation.scenario.Experiments;
 import dev.gangway.worker.Worker;
 import dev.gangway.worker.WorkerConfig;
+import dev.gangway.worker.task.TaskPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class SimulatedCluster {
     private LogTopology topology = new LogTopology("", -1, List.of(), List.of(), List.of());
     private long loopMemoryBytes;
     private Experiments experiments;
+    private @Nullable TaskPolicy workerPolicy;
 
     public SimulatedCluster(Simulator simulator, ClusterShape shape) {
         this(simulator, shape, 1);
@@ -144,6 +146,11 @@ public final class SimulatedCluster {
         return address;
     }
 
+    /** Replaces the experiments in the workers that start from now on. */
+    public void setWorkerPolicy(TaskPolicy policy) {
+        workerPolicy = policy;
+    }
+
     private void runWorker(SimulatedProcess process) {
         String nodeId = process.getHost().getName();
         int workerIndex = workers.indexOf(process.getHost());
@@ -162,7 +169,7 @@ public final class SimulatedCluster {
                 List.copyOf(coordinatorAddresses.values()),
                 loopMemoryBytes * addresses.size(),
                 shape.standbyCopies(),
-                experiments);
+                workerPolicy == null ? experiments : workerPolicy);
         new Worker(
                         config,
                         process.createEnvironment(),

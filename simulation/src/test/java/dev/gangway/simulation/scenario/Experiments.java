@@ -46,4 +46,9 @@ public record Experiments(
                 ? new WorkThrottle(loop, slowKeyGroup.workPerSecond(), retryTask)::acquireWork
                 : DEFAULT.createWorkLimiter(loop, stageId, keyGroup, retryTask);
     }
+
+    @Override
+    public void observeException(Throwable error) {
+        throw new AssertionError("a job's task has thrown an exception", error);
+    }
 }

@@ -2,8 +2,12 @@ package dev.gangway.verifier.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +77,37 @@ public final class RegistrySchemas {
                 parseEntry(fetchJson(path), parser, parsedNames);
             }
         }
-        return parser.parse(entry.path("schema").asText());
+        return parseSchema(parser, entry.path("schema").asText());
+    }
+
+    /** Also accepts <code>{"type": "Name"}</code> as a reference to a named type, as registries do. */
+    public static Schema parseSchema(Schema.Parser parser, String text) throws IOException {
+        JsonNode schema = new ObjectMapper()
+                .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS.mappedFeature())
+                .readTree(text);
+        return parser.parse(replaceReferences(schema).toString());
+    }
+
+    private static JsonNode replaceReferences(JsonNode type) {
+        if (type.isArray()) {
+            ArrayNode branches = JsonNodeFactory.instance.arrayNode();
+            type.forEach(branch -> branches.add(replaceReferences(branch)));
+            return branches;
+        }
+        if (!(type instanceof ObjectNode object)) {
+            return type;
+        }
+        String name = object.path("type").asText();
+        if (!name.equals("error")
+                && Stream.of(Schema.Type.values())
+                        .noneMatch(kind -> kind.getName().equals(name))) {
+            return object.path("type");
+        }
+        object.path("fields").forEach(field -> ((ObjectNode) field).set("type", replaceReferences(field.path("type"))));
+        Stream.of("items", "values")
+                .filter(object::has)
+                .forEach(member -> object.set(member, replaceReferences(object.get(member))));
+        return object;
     }
 
     private JsonNode fetchJson(String path) throws IOException, InterruptedException {

@@ -6,9 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.apache.avro.LogicalType;
-import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
@@ -17,7 +14,7 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 
-/** Converts values with a schema id to raw datums of the reader's schema, with Avro's own schema resolution. */
+/** Converts values with a schema id to raw datums of the reader's schema. Avro's library decodes and encodes them. */
 final class SchemaResolver {
     private static final int PREFIX_BYTES = 5;
 
@@ -25,9 +22,7 @@ final class SchemaResolver {
     private final Schema reader;
     private final List<String> requiredFields;
     private final GenericDatumWriter<Object> datumWriter;
-
-    /** One for each branch of a union, which a topic with several types of event has as its schema. */
-    private final Map<Integer, List<Optional<GenericDatumReader<Object>>>> readersById = new HashMap<>();
+    private final Map<Integer, GenericDatumReader<Object>> readersById = new HashMap<>();
 
     SchemaResolver(RegistrySchemas registry, Schema reader, List<String> requiredFields) {
         this.registry = registry;
@@ -43,60 +38,26 @@ final class SchemaResolver {
         }
         int id = ByteBuffer.wrap(value).getInt(1);
         Schema writer = registry.findSchema(id).orElseThrow(() -> new IOException("the schema id is missing"));
-        List<Optional<GenericDatumReader<Object>>> readers = readersById.computeIfAbsent(
-                id,
-                unused -> listBranches(writer).stream().map(this::createReader).toList());
-        BinaryDecoder decoder = openDatum(value);
-        int branch = writer.isUnion() ? decoder.readIndex() : 0;
-        if (branch < 0 || branch >= readers.size() || readers.get(branch).isEmpty()) {
-            throw new IOException("the writer's schema is incompatible");
-        }
-        GenericDatumReader<Object> datumReader = readers.get(branch).orElseThrow();
         // Skipping allocates nothing for an invalid length.
-
-        GenericDatumReader.skip(datumReader.getSchema(), decoder);
+        BinaryDecoder decoder = openDatum(value);
+        GenericDatumReader.skip(writer, decoder);
         if (!decoder.isEnd()) {
             throw new IOException("the value has trailing bytes");
         }
-        decoder = openDatum(value);
-        if (writer.isUnion()) {
-            decoder.readIndex();
-        }
+        Object written = readersById
+                .computeIfAbsent(
+                        id,
+                        unused ->
+                                new GenericDatumReader<>(writer, writer, new GenericData().setFastReaderEnabled(false)))
+                .read(null, openDatum(value));
         ByteArrayOutputStream datum = new ByteArrayOutputStream();
-        datumWriter.write(datumReader.read(null, decoder), EncoderFactory.get().directBinaryEncoder(datum, null));
+        datumWriter.write(
+                ValueResolution.resolveValue(written, writer, reader, requiredFields),
+                EncoderFactory.get().directBinaryEncoder(datum, null));
         return datum.toByteArray();
-    }
-
-    private Optional<GenericDatumReader<Object>> createReader(Schema writer) {
-        return Optional.of(writer)
-                .filter(this::isCompatible)
-                .map(unused -> new GenericDatumReader<>(writer, reader, new GenericData().setFastReaderEnabled(false)));
-    }
-
-    private static List<Schema> listBranches(Schema schema) {
-        return schema.isUnion() ? schema.getTypes() : List.of(schema);
     }
 
     private static BinaryDecoder openDatum(byte[] value) {
         return DecoderFactory.get().binaryDecoder(value, PREFIX_BYTES, value.length - PREFIX_BYTES, null);
-    }
-
-    /** Avro itself would accept a default for the id or the time, and another unit of time. */
-    private boolean isCompatible(Schema writer) {
-        Schema renamed = Schema.applyAliases(writer, reader);
-        return renamed.getType() == Schema.Type.RECORD
-                && requiredFields.stream().allMatch(path -> renamed.getField(path.split("\\.", 2)[0]) != null)
-                && reader.getFields().stream().allMatch(field -> {
-                    Schema.Field written = renamed.getField(field.name());
-                    return written == null || listUnits(written.schema()).equals(listUnits(field.schema()));
-                });
-    }
-
-    private static List<LogicalType> listUnits(Schema schema) {
-        return listBranches(schema).stream()
-                .map(Schema::getLogicalType)
-                .filter(type ->
-                        type instanceof LogicalTypes.TimestampMicros || type instanceof LogicalTypes.TimestampNanos)
-                .toList();
     }
 }

@@ -39,6 +39,10 @@ final class InputClassifier {
     private final RecordDecoder decoder;
     private final @Nullable KeyHash eventId;
     private final KeyHash[] windowKeys;
+
+    /** If so, an exception may omit the id. */
+    private final boolean isIdWindowKey;
+
     private final RuleInput[] stageInputs;
     private final int[] stageStarts;
     private final Exchange.Outbox outbox;
@@ -84,6 +88,9 @@ final class InputClassifier {
                 .toArray();
         job.attachRegistry(decoder, source.topic());
         eventId = deduplicate == null ? null : decoder.getKey(deduplicate.keyField());
+        isIdWindowKey = deduplicate != null
+                && job.windows().stream()
+                        .anyMatch(window -> window.listKeyFields().contains(deduplicate.keyField()));
         windowKeys = job.windows().stream()
                 .map(window -> decoder.getKey(window.keyField()))
                 .toArray(KeyHash[]::new);
@@ -189,7 +196,8 @@ final class InputClassifier {
                             + exception.reason().getText());
         }
         // A decoder may stop before the id of a value with invalid syntax.
-        boolean isIdRequired = decoder.isWellFormed() || exception.eventId().isPresent();
+        boolean isIdRequired = (decoder.isWellFormed() && !isIdWindowKey)
+                || exception.eventId().isPresent();
         if (eventId != null
                 && eventId.isPresent()
                 && !eventId.isEmpty()

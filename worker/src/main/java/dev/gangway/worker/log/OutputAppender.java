@@ -239,7 +239,7 @@ public final class OutputAppender {
                     shardId,
                     requestId -> new LogRequest.Append(requestId, shardId, fence, ranges),
                     payload,
-                    (response, unusedPayload) -> {
+                    (response, unusedPayload) -> loop.runInline(() -> {
                         window.recordAnswer(byteCount, loop.getNanoTime() - sendTimeNs);
                         // Fenced ranges never become durable; the coordinator ends the attempt.
                         if (response instanceof LogResponse.Appended appended) {
@@ -248,7 +248,7 @@ public final class OutputAppender {
                                 && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
                             reportDataLoss(failure.detail());
                         }
-                    });
+                    }));
         }
 
         private void handleAnswer(List<SentRange> sent, List<LogResponse.Refusal> refusals) {

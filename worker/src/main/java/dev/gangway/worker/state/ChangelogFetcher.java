@@ -97,14 +97,14 @@ public final class ChangelogFetcher {
                 requestId -> new LogRequest.FetchChangelog(
                         requestId, shardId, topicId, id.keyGroup(), log.getTopologyVersion(), afterTimestamp, maxBytes),
                 Unpooled.EMPTY_BUFFER,
-                (response, payload) -> {
+                (response, payload) -> loop.runInline(() -> {
                     if (response instanceof LogResponse.Changelog changelog) {
                         callback.accept(readBatches(payload, maxTimestamp, changelog.complete()));
                     } else if (response instanceof LogResponse.Failure failure
                             && failure.code() == LogResponse.Code.OUT_OF_RANGE) {
                         callback.accept(new Batches(List.of(), Result.DELETED));
                     }
-                });
+                }));
     }
 
     private static Batches readBatches(ByteBuf payload, long maxTimestamp, boolean complete) {

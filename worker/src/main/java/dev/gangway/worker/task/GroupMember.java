@@ -90,25 +90,31 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
                 deployment.base().watermark(),
                 budget.computeShuffleBytes());
         shuffle = new Shuffle(services.transport(), shuffleConfig, this);
-        appender = new OutputAppender(
-                services.loop(),
-                services.log(),
-                deployment.fence(),
-                deployment.barrierIntervalMs(),
-                deployment.computeEpochIntervalMs(),
-                budget.computeAppendBytes(),
-                services.policy().getMaxRangeBytes(),
-                services.memory(),
-                this::handleAppended,
-                this::failPermanently);
-        changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
+        try {
+            appender = new OutputAppender(
+                    services.loop(),
+                    services.log(),
+                    deployment.fence(),
+                    deployment.barrierIntervalMs(),
+                    deployment.computeEpochIntervalMs(),
+                    budget.computeAppendBytes(),
+                    services.policy().getMaxRangeBytes(),
+                    services.memory(),
+                    this::handleAppended,
+                    this::failPermanently);
+            changelog = new ChangelogFetcher(services.loop(), services.log(), deployment);
 
-        stopwatch = new BarrierStopwatch(services.loop());
+            stopwatch = new BarrierStopwatch(services.loop());
 
-        source = new SourceTask(this, stopwatch, budget);
-        stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
-        epochs = new EpochReporter(this, source, stages, stopwatch);
-        meter = new MemberMeter(memberIndex, source, stages);
+            source = new SourceTask(this, stopwatch, budget);
+            stages = new PlanTasks(this, changelog, stopwatch, replicas, budget);
+            epochs = new EpochReporter(this, source, stages, stopwatch);
+            meter = new MemberMeter(memberIndex, source, stages);
+        } catch (RuntimeException | StackOverflowError error) {
+            shuffle.close();
+            memory.close();
+            throw error;
+        }
         registration = services.scheduler().registerMember(this);
     }
 
@@ -225,11 +231,20 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
             stages.acceptRecord(stageId, keyGroup, record, offset, length);
         } catch (StateLimitException error) {
             failPermanently(error.getReason());
+        } catch (RuntimeException error) {
+            // Only a failure allocates a task.
+            services.loop().runInline(() -> {
+                throw error;
+            });
         }
     }
 
     @Override
     public void onBarrier(int round, long watermark) {
+        services.loop().runInline(() -> acceptBarrier(round, watermark));
+    }
+
+    private void acceptBarrier(int round, long watermark) {
         if (round == SourceTask.ROUND) {
             stopwatch.finishStep(EpochStep.FIRST_SHUFFLE, watermark);
             source.advanceJobWatermark(watermark);
@@ -315,6 +330,12 @@ public final class GroupMember implements TaskContext, Shuffle.Receiver, MemberS
 
     @Override
     public boolean runQuantum(long quantumNs) {
+        boolean[] hasWork = {false};
+        services.loop().runInline(() -> hasWork[0] = runSlices(quantumNs));
+        return hasWork[0];
+    }
+
+    private boolean runSlices(long quantumNs) {
         if (state == State.RUNNING) {
             source.resumeInput();
         }

@@ -16,4 +16,8 @@ public record LoopServices(
     public long memoryLimitBytes() {
         return memory.getLimitBytes();
     }
+
+    public LoopServices replaceLoop(EventLoop newLoop) {
+        return new LoopServices(newLoop, scheduler, transport, log, policy, memory);
+    }
 }

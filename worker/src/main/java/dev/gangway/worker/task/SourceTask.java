@@ -471,7 +471,7 @@ final class SourceTask {
                     context.failPermanently("the log no longer has input of topic="
                             + deployment.spec().source().topic() + " that the job needs: " + failure.detail());
                 } else {
-                    callback.onResponse(response, payload);
+                    context.getServices().loop().runInline(() -> callback.onResponse(response, payload));
                 }
             });
         }

@@ -30,4 +30,7 @@ public interface TaskPolicy {
     default IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup, Runnable retryTask) {
         return IntUnaryOperator.identity();
     }
+
+    /** Called before an exception in a job's task ends the attempt. The simulation throws it, since a retry would hide it. */
+    default void observeException(Throwable error) {}
 }

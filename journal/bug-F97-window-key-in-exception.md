@@ -1,0 +1,6 @@
+# F97: a window key appeared in exceptions as the id
+
+Model testers found it. If the deduplication key was also a window key, exceptions had it as `event_id` and as the record key. `ExceptionRows.selectId` now gives null for both, from the stored point of
+[F33](bug-F33-union-record-name.md) on, since the id selects the row's partition. `partition` and `offset` still identify the record.
+
+Test: `DecodingRulesTest.idThatIsAWindowKeyIsInNoExceptionFromTheUpgradeOn`.
