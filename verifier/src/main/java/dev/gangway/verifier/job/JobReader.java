@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.gangway.verifier.format.RegistrySchemas;
 import dev.gangway.verifier.format.Timestamps;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,8 @@ public final class JobReader {
         Schema schema = null;
         if (!readChoice(source, "format", "avro", "json")) {
             Path schemaFile = file.resolveSibling(requireText(source, "source", "schema"));
-            schema = new Schema.Parser().setValidateDefaults(false).parse(schemaFile.toFile());
+            schema = RegistrySchemas.parseSchema(
+                    new Schema.Parser().setValidateDefaults(false), Files.readString(schemaFile));
         }
         return new Job.Source(
                 requireText(source, "source", "topic"),
