@@ -219,7 +219,8 @@ class TopicCommandsTest {
         for (int index = 0; index < 125; index++) {
             commitOffsets("large-" + index, largeOffsets);
         }
-        Reply refusal = sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), "last", largeOffsets));
+        Reply refusal =
+                sendRequest(id -> new NodeMessage.CommitOffsets(id, fetchChangeNumber(), ORIGIN, "last", largeOffsets));
         assertThat(refusal.status()).isEqualTo(Reply.Status.INVALID);
         assertThat(refusal.detail()).contains("limit of 64 MiB");
         commitOffsets("large-0", largeOffsets);
