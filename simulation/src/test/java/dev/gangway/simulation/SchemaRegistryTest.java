@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.SchemaCompatibility;
@@ -395,5 +396,27 @@ class SchemaRegistryTest {
                     .toString());
         }
         assertThat(channels).containsExactlyInAnyOrder("POS", "ATM");
+    }
+
+    @Test
+    void addedStageReadsItsNewFieldInEarlierRecords() {
+        submitJob();
+        int schemaId = registry.addSchema(VERSION_2);
+        Runnable sender = () -> {
+            ByteWriter datum = new ByteWriter(32);
+            LongStream.of(fixture.getTimeMs(), 5, 7, fixture.getTimeMs()).forEach(datum::writeZigzag);
+            fixture.appendValue(0, SchemaPrefix.addPrefix(schemaId, datum.toByteArray()));
+        };
+        sender.run();
+        base.runForSeconds(2);
+        fixture.updateJob(createJob(
+                VERSION_2,
+                CountingFixture.createWindow("card", "cards"),
+                CountingFixture.createWindow("terminal", "terminals")));
+        base.runForSeconds(1);
+        sender.run();
+        fixture.stopSending("job");
+
+        assertThat(readField("terminals", "count_4s")).containsExactly(2L);
     }
 }

@@ -12,6 +12,7 @@ import dev.gangway.coordinator.topic.TopicOperations;
 import dev.gangway.protocol.admin.JobState;
 import dev.gangway.protocol.cluster.Deployment;
 import dev.gangway.protocol.cluster.TopicKind;
+import dev.gangway.protocol.job.Decoding;
 import dev.gangway.protocol.job.JobSpec;
 import dev.gangway.protocol.job.Watermarks;
 import java.util.ArrayList;
@@ -177,7 +178,8 @@ public final class Fills {
                         + 1
                         + fill.spec().computeIdReadBackMs(deletedThroughMs)
                         + fill.definition().findWatermarkHistoryMs();
-        if (completeFromMs > parent.committed().watermark()) {
+        long historyStart = Math.max(completeFromMs, findAbsentFieldsEndMs(fill.definition()));
+        if (historyStart > parent.committed().watermark()) {
             abandonFill(transaction, parent, timeMs);
             return;
         }
@@ -185,7 +187,7 @@ public final class Fills {
             JobDefinition definition = job.definition()
                     .replaceStages(stage -> stage.filling()
                             ? stage.replaceHistory(
-                                    Math.max(stage.historyStart(), completeFromMs), job.id() == parent.id())
+                                    Math.max(stage.historyStart(), historyStart), job.id() == parent.id())
                             : stage);
             if (job.id() == parent.id()
                     && !parent.checksStart()
@@ -196,6 +198,18 @@ public final class Fills {
             transaction.addChange(new Change.DefineJob(job.id(), definition, timeMs));
         }
         restartFill(transaction, parent, fill);
+    }
+
+    /** Under the former decoding rules, a field that a record's schema lacks is absent. Such records precede the result. */
+    private static long findAbsentFieldsEndMs(JobDefinition fill) {
+        Decoding decoding = fill.spec().source().decoding();
+        long appendTimeMs = decoding.formerSchemas().stream()
+                .filter(former -> former.untilWatermark() > Watermarks.MIN && former.lacksField(fill.spec()))
+                .mapToLong(former ->
+                        Math.max(former.untilWatermark() + fill.findWatermarkHistoryMs(), former.untilAppendMs()))
+                .reduce(Watermarks.MIN, Math::max);
+        long endMs = Math.min(appendTimeMs, decoding.rules().currentFromMs());
+        return endMs == Watermarks.MIN ? endMs : endMs + fill.spec().source().maxClockSkewMs();
     }
 
     /** The fill keeps its commit and pins its input. It continues at the parent's next restart, or {@code job resume}. */

@@ -35,9 +35,15 @@ public final class EventDecoders {
                 ? EventDecoder.createDecoder(job)
                 : new PrefixedEventDecoder(job, requireNonNull(job.source().schema()), schemas);
         Stream<EventDecoder> formerDecoders = job.source().decoding().formerSchemas().stream()
-                .map(former -> schemas == null
-                        ? new AvroEventDecoder(job, former.schema())
-                        : new PrefixedEventDecoder(job, former.schema(), schemas));
+                .map(former -> {
+                    EventDecoder decoder = schemas == null
+                            ? new AvroEventDecoder(job, former.schema())
+                            : new PrefixedEventDecoder(job, former.schema(), schemas);
+                    return former.lacksField(job)
+                                    && !job.source().decoding().rules().awaitsUpgrade()
+                            ? new AddedFieldsDecoder(decoder, currentDecoder)
+                            : decoder;
+                });
         return Stream.concat(formerDecoders, Stream.of(currentDecoder)).toArray(EventDecoder[]::new);
     }
 

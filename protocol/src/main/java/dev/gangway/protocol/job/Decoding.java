@@ -4,6 +4,7 @@ import dev.gangway.protocol.registry.SchemaRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,12 @@ public record Decoding(
     public record FormerSchema(String schema, long untilWatermark, long untilAppendMs) {
         /** The schema applies up to the watermark at which the pending switch ends. */
         public static final long NEXT_SWITCH = Watermarks.MAX;
+
+        /** Whether {@code job} reads a field that this schema does not have. */
+        public boolean lacksField(JobSpec job) {
+            Schema parsed = AvroSchemas.parseSchema(schema);
+            return job.listInputFields().stream().anyMatch(name -> AvroSchemas.findFieldType(parsed, name) == null);
+        }
     }
 
     /** Replaces {@link FormerSchema#NEXT_SWITCH} by {@code watermark}, and likewise {@link UpdateHistory#PENDING}. */
