@@ -71,6 +71,17 @@ class JobLifecycleTest {
                 .contains("rows beyond committed_watermark");
     }
 
+    @Test
+    void readerOfAnOutputMayLagAsFarAsItsWriter() {
+        JobSpec writer = JobSpecs.createWindowSpec("writer", 1, JobSpecs.INPUT_TOPIC, "counts");
+        cluster.submitJob(writer.replaceSource(
+                writer.source().replaceTiming(20_000, writer.source().mode())));
+        assertThat(cluster.submitJob(JobSpecs.createWindowSpec("reader", 1, "counts", "totals"))
+                        .timeliness()
+                        .allowedLagMs())
+                .isGreaterThan(cluster.getJob("writer").timeliness().allowedLagMs());
+    }
+
     private Deployment.CommittedEpoch getBase() {
         return cluster.checker.getLastDeployment("job").base();
     }

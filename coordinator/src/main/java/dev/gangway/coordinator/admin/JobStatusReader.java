@@ -43,7 +43,7 @@ final class JobStatusReader {
             MovePlanner movePlanner) {
         this.store = store;
         witnesses = membership.getWitnesses();
-        timelinessReader = new TimelinessReader(clock, store, membership);
+        timelinessReader = new TimelinessReader(clock, store, membership, executor);
         this.executor = executor;
         this.movePlanner = movePlanner;
     }

@@ -2,11 +2,14 @@ package dev.gangway.coordinator.admin;
 
 import dev.gangway.coordinator.clock.LeaderClock;
 import dev.gangway.coordinator.execution.AttemptMetrics;
+import dev.gangway.coordinator.execution.Execution;
+import dev.gangway.coordinator.execution.JobExecutor;
 import dev.gangway.coordinator.membership.Membership;
 import dev.gangway.coordinator.metadata.Job;
 import dev.gangway.coordinator.metadata.Metadata;
 import dev.gangway.coordinator.metadata.MetadataInvariants;
 import dev.gangway.coordinator.metadata.MetadataStore;
+import dev.gangway.coordinator.metadata.Topic;
 import dev.gangway.coordinator.scheduling.Fills;
 import dev.gangway.coordinator.shard.ShardHealth;
 import dev.gangway.protocol.admin.Incident;
@@ -44,21 +47,23 @@ final class TimelinessReader {
     private final LeaderClock clock;
     private final MetadataStore store;
     private final Membership membership;
+    private final JobExecutor executor;
     private final LogOutages outages;
     private final ShardHealth health;
     private long logClockOffsetMs;
 
-    TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership) {
+    TimelinessReader(LeaderClock clock, MetadataStore store, Membership membership, JobExecutor executor) {
         this.clock = clock;
         this.store = store;
         this.membership = membership;
+        this.executor = executor;
         outages = new LogOutages(membership);
         health = new ShardHealth(membership);
     }
 
     /** {@code job}, {@code copy} and {@code metrics} belong to the copy that delivers the rows. */
     Timeliness assessJob(Job job, JobStatus.Copy copy, @Nullable AttemptMetrics metrics) {
-        long allowedLagMs = computeAllowedLagMs(job.spec().source(), metrics);
+        long allowedLagMs = computeAllowedLagMs(job, metrics);
         if (job.state().hasEnded()) {
             return new Timeliness(State.NO_DEADLINE, null, allowedLagMs, null, "the job is " + job.state());
         }
@@ -101,13 +106,27 @@ final class TimelinessReader {
 
     /** The watermark of a topic without records, or of an idle job, trails the clock further. That delays no row.
      * The former stops at the first record, for as long again. */
-    private static long computeAllowedLagMs(JobSpec.Source source, @Nullable AttemptMetrics metrics) {
+    private long computeAllowedLagMs(Job job, @Nullable AttemptMetrics metrics) {
+        JobSpec.Source source = job.spec().source();
+        Job writer = findWriter(job);
         WatermarkHold hold = findHold(metrics);
         boolean coldStart = hold != null && hold.cause().equalsIgnoreCase(Fault.COLD_START.name());
-        return source.maxOutOfOrdernessMs()
+        return (writer == null ? source.maxOutOfOrdernessMs() : computeWriterLagMs(writer))
                 + MAX_PROCESSING_LAG_MS
                 + (coldStart ? 2 * source.producerTimeoutMs() : 0)
                 + (metrics == null ? 0 : metrics.getIdleLagMs());
+    }
+
+    /** The watermark of a job that reads an output is that of its writer. */
+    private long computeWriterLagMs(Job writer) {
+        Execution execution = executor.findExecution(writer);
+        return computeAllowedLagMs(
+                writer, execution == null ? null : execution.getDriver().getMetrics());
+    }
+
+    private @Nullable Job findWriter(Job job) {
+        Topic input = store.getCommitted().findTopic(job.definition().inputTopicId());
+        return input == null ? null : store.getCommitted().findJob(input.jobId());
     }
 
     private static @Nullable WatermarkHold findHold(@Nullable AttemptMetrics metrics) {
@@ -165,6 +184,12 @@ final class TimelinessReader {
     }
 
     private String describeRunningJob(Job job, @Nullable AttemptMetrics metrics) {
+        Job writer = findWriter(job);
+        if (writer != null
+                && writer.progress().visibleWatermark()
+                        < clock.getWallClockMs() + logClockOffsetMs - computeWriterLagMs(writer)) {
+            return "the watermark waits for job " + writer.spec().name() + ", which writes the input";
+        }
         if (metrics == null) {
             return CATCHING_UP;
         }
