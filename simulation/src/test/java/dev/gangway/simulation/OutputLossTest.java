@@ -42,7 +42,8 @@ class OutputLossTest {
         ConsumerOffset behind = new ConsumerOffset(topicId, 1, 1, "");
         List<ConsumerOffset> offsets = List.of(new ConsumerOffset(topicId, 0, formerEndOffset, "note"), behind);
         long changeNumber = fetchOffsets().changeNumber();
-        assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(id, changeNumber, "group", offsets))
+        assertThat(requestCoordinator(id -> new NodeMessage.CommitOffsets(
+                                id, changeNumber, new NodeMessage.Origin(1, changeNumber, -1), "group", offsets))
                         .status())
                 .isEqualTo(Reply.Status.OK);
 
