@@ -27,7 +27,7 @@ class TaskCrashTest implements TaskPolicy {
     private boolean crashesInPreparation;
 
     @Override
-    public IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup) {
+    public IntUnaryOperator createWorkLimiter(EventLoop loop, int stageId, int keyGroup, Runnable retryTask) {
         if (crashesInPreparation) {
             injectCrash(stageId);
         }
