@@ -56,7 +56,8 @@ class StoredDataTest {
         "stored-data-v2.tar.gz, 1",
         "stored-data-v3.tar.gz, 0",
         "stored-data-v4.tar.gz, 0",
-        "stored-data-v5.tar.gz, 0"
+        "stored-data-v5.tar.gz, 0",
+        "stored-data-v6.tar.gz, 0"
     })
     void suspendedJobOfTheFixtureResumesWithItsState(String fixtureName, int expectedLateCount) throws Exception {
         cluster.stopCluster();
